@@ -2,7 +2,7 @@
 set(only_when_asked COMPONENT client EXCLUDE_FROM_ALL)
 install(TARGETS kestrel_client kestrel_cluster kestrel_net kestrel_map kestrel_proto kestrel_base
         ARCHIVE DESTINATION lib/kestrel-client ${only_when_asked})
-foreach(header client/client.h client/journey.h base/clock.h base/error.h base/ids.h)
+foreach(header client/client.h client/fleet.h client/journey.h base/clock.h base/error.h base/ids.h)
   cmake_path(GET header PARENT_PATH folder)
   install(FILES src/${header} DESTINATION include/kestrel-client/${folder} ${only_when_asked})
 endforeach()

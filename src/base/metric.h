@@ -54,9 +54,10 @@ struct MetricId {
   std::optional<TimeSlot> slot;
 };
 
-// A Match follows the path that was driven, whatever its costs.
+// A Match follows the path that was driven, whatever its costs, and a Place finds no path.
 template <typename Request>
-concept ChoosesCosts = !requires(const Request& request) { request.fixes(); };
+concept ChoosesCosts =
+    requires(const Request& request) { request.avoid(); } && !requires(const Request& request) { request.fixes(); };
 
 // When a query's trips are to start or to end. 0 is now.
 int64_t asked_unix_ms(const auto& request) {
@@ -68,7 +69,8 @@ int64_t asked_unix_ms(const auto& request) {
 
 template <typename Request>
 bool asks_for_live_costs(const Request& request) {
-  return !ChoosesCosts<Request> || (request.avoid().empty() && asked_unix_ms(request) == 0);
+  if constexpr (ChoosesCosts<Request>) return request.avoid().empty() && asked_unix_ms(request) == 0;
+  return true;
 }
 
 // What a query asks for. Its slot holds the asked time, and a long trip is answered under another.

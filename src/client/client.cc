@@ -257,6 +257,10 @@ void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> do
   state_->query(kNavigate, std::move(request), std::move(done));
 }
 
+void Client::place(v1::PlaceRequest request, Done<v1::PlaceResponse> done) {
+  state_->query(kPlace, std::move(request), std::move(done));
+}
+
 void Client::isochrone(v1::IsochroneRequest request, Done<v1::IsochroneResponse> done) {
   state_->query(kIsochrone, std::move(request), std::move(done));
 }
@@ -296,6 +300,10 @@ Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
 
 Result<v1::NavigateResponse> Client::navigate(v1::NavigateRequest request) {
   return wait_for<v1::NavigateResponse>([&](auto done) { navigate(std::move(request), std::move(done)); });
+}
+
+Result<v1::PlaceResponse> Client::place(v1::PlaceRequest request) {
+  return wait_for<v1::PlaceResponse>([&](auto done) { place(std::move(request), std::move(done)); });
 }
 
 Result<v1::IsochroneResponse> Client::isochrone(v1::IsochroneRequest request) {

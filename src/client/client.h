@@ -63,6 +63,7 @@ class Client {
 
   // These wait for the reply, so they must not be called on the client's own threads.
   Result<v1::MatrixResponse> matrix(v1::MatrixRequest request);
+  Result<v1::PlaceResponse> place(v1::PlaceRequest request);
   Result<v1::RouteResponse> route(v1::RouteRequest request);
   Result<v1::NavigateResponse> navigate(v1::NavigateRequest request);
   Result<v1::MatchResponse> match(v1::MatchRequest request);
@@ -73,6 +74,7 @@ class Client {
 
   // These return at once. A call made on one of the client's threads stays on it, which is the cheapest way to call.
   void matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done);
+  void place(v1::PlaceRequest request, Done<v1::PlaceResponse> done);
   void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
   void navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done);
   void match(v1::MatchRequest request, Done<v1::MatchResponse> done);

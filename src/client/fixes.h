@@ -4,8 +4,9 @@
 #include <ranges>
 
 #include "client/points.h"
+#include "map/placing/hints.h"
 #include "match/tidy.h"
-#include "match/trail.h"
+#include "match/trail_memory.h"
 
 namespace kestrel::client {
 
@@ -68,9 +69,31 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point, const map::SnapR
   return fixes;
 }
 
-// Gives a point's pin the road and the heading that its trail shows.
-inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& pin) {
-  pin = match::pin_after(map, fixes_of(point, *pin.rule), pin);
+// Whether earlier fixes may have a say in where a point is placed.
+inline bool has_past(const v1::Point& point, const map::SnapRule& rule) {
+  return !point.trail().empty() || (!point.previous_hint().empty() && rule.has_memories());
+}
+
+// What a point's `previous_hint` remembers. Nothing if that is of no use, or if the point has a trail.
+inline std::optional<match::TrailMemory> memory_before(const map::Map& map, const v1::Point& point) {
+  if (point.previous_hint().empty() || !point.trail().empty() || point.unix_ms() <= 0) return std::nullopt;
+  return match::TrailMemory::read(map, map::memory_in(map, point.previous_hint()));
+}
+
+// Gives a point's pin the road and the heading that its trail or its `previous_hint` shows. `memory` gets what the
+// driver's next fix needs, if the point has a trail or a time.
+inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& pin, std::string* memory = nullptr) {
+  if (!is_sound(point)) return;
+  match::TrailMemory learned;
+  if (!point.trail().empty()) {
+    pin = match::pin_after(map, fixes_of(point, *pin.rule), pin, memory != nullptr ? &learned : nullptr);
+  } else if (point.unix_ms() > 0) {
+    if (std::optional<match::TrailMemory> before = memory_before(map, point)) learned = std::move(*before);
+    match::Fix fix = fix_of(point);
+    fix.unix_ms = match::in_ms(fix.unix_ms);
+    pin = match::pin_after(map, learned, fix, pin);
+  }
+  if (memory != nullptr) *memory = learned.text();
 }
 
 }  // namespace kestrel::client

@@ -72,6 +72,11 @@ bool is_bulk(const v1::MatrixRequest& request) {
          (request.targets_size() > 1 && kWorkOfTrail * trails_in(request) > kMostQuickWork);
 }
 
+// It may have as many trails as a matching call.
+bool is_bulk(const v1::PlaceRequest& request) {
+  return request.points_size() > kMostQuickPlacings || trails_in(request.points()) > 100;
+}
+
 bool is_bulk(const v1::RouteRequest& request) {
   return request.points_size() > (request.continue_straight() ? 3 : 8) || request.alternatives() > 0 ||
          request.with_steps();
@@ -94,6 +99,10 @@ RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& reque
   const bool to_few = request.targets_size() < request.sources_size();
   const RegionId region = first_region(grid, to_few ? request.targets() : request.sources());
   return region.valid() ? region : first_region(grid, to_few ? request.sources() : request.targets());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::PlaceRequest& request) {
+  return first_region(grid, request.points());
 }
 
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request) {

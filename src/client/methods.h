@@ -11,7 +11,7 @@ namespace kestrel::client {
 
 // The table of queries: the calls that are answered under a snapshot. A line here gives a query its constant, such as
 // kMatrix, and has every node serve it. What is its own goes into methods.cc, query/limits.cc and its query::Job.
-#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Route) DO(Navigate) DO(Match) DO(Isochrone)
+#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Place) DO(Route) DO(Navigate) DO(Match) DO(Isochrone)
 
 #define KESTREL_NAME_QUERY(Name)                                                                     \
   constexpr net::Method<v1::Name##Request, v1::Name##Response> k##Name{"/kestrel.v1.Kestrel/" #Name, \
@@ -59,8 +59,12 @@ uint32_t work_of(const v1::BatchRequest& request);
 // About 0.4 ms. A batch of more is a large call.
 constexpr uint32_t kMostQuickWork = 64;
 
+// A Place of more points is a large call.
+constexpr int kMostQuickPlacings = 256;
+
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);
+bool is_bulk(const v1::PlaceRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
 bool is_bulk(const v1::NavigateRequest& request);
 inline bool is_bulk(const v1::MatchRequest& /*request*/) { return true; }
@@ -77,13 +81,14 @@ Urgency urgency_of(const Request& request) {
     if (request.sources_size() > 1 && request.targets_size() == 1 && request.depart_unix_ms() == 0)
       return Urgency::kMatching;
   }
-  return Urgency::kOrdinary;
+  return std::is_same_v<Request, v1::PlaceRequest> ? Urgency::kMatching : Urgency::kOrdinary;
 }
 // A small batch of matching calls, and of nothing else, is as urgent as they are.
 Urgency urgency_of(const v1::BatchRequest& request);
 
 // The region whose replicas can best answer a call. Only a guess, and not valid if the call is far from any road.
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::PlaceRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::MatchRequest& request);
@@ -94,6 +99,7 @@ RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& reques
 RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::PlaceRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::MatchRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::IsochroneRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }

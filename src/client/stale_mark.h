@@ -17,7 +17,7 @@ Refusals refusals_of(const In& request) {
     for (const v1::BatchCall& call : request.calls())
       refusals.push_back(with_request(call, [](const auto& one) { return one.refuse_degraded(); }));
     return refusals;
-  } else if constexpr (std::is_same_v<In, v1::MatchRequest>) {
+  } else if constexpr (std::is_same_v<In, v1::MatchRequest> || std::is_same_v<In, v1::PlaceRequest>) {
     return {};
   } else {
     return Refusals(request.refuse_degraded() ? 1 : 0, true);
@@ -27,7 +27,7 @@ Refusals refusals_of(const In& request) {
 // Degrades an answer that has no lease and is from a snapshot before `newest_known`.
 template <typename Out>
 void mark_if_stale(Result<Out>& answer, SnapshotId newest_known, const Refusals& refusals, size_t call = 0) {
-  if (newest_known == 0 || std::is_same_v<Out, v1::MatchResponse>) return;
+  if (newest_known == 0 || std::is_same_v<Out, v1::MatchResponse> || std::is_same_v<Out, v1::PlaceResponse>) return;
   std::optional<v1::Snapshot> of_error = answer ? std::nullopt : detail_of<v1::Snapshot>(answer.error());
   if (!answer && !of_error) return;
   v1::Snapshot& snapshot = answer ? *answer->mutable_snapshot() : *of_error;

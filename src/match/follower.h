@@ -80,6 +80,7 @@ class Trace {
 
  private:
   friend class Follower;
+  friend class TrailMemory;
 
   Hypotheses hypotheses_;
   // The next lies partly in its padding.

@@ -43,6 +43,7 @@ class Motion {
   void follow(const Fix& fix, const Sighting& sighting, const Path& path, Vec direction);
 
  private:
+  friend class TrailMemory;
   struct Travel;
 
   Travel blind_travel(float elapsed_s) const;

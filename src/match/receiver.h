@@ -40,6 +40,8 @@ class Receiver {
   static Forecast fresh(float error_m);
 
  private:
+  friend class TrailMemory;
+
   // Devices report the radius that holds 68% of their fixes, which is 1.5 standard deviations.
   static constexpr float kAccuracyToError = 0.67F;
   static constexpr float kDefaultErrorM = 8;

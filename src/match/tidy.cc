@@ -58,20 +58,16 @@ void mend_times(std::span<Fix> fixes) {
 }
 
 void drop_wild_headings(std::span<Fix> fixes) {
-  constexpr float kStandingSpeed = 2;
-  constexpr double kWildDegrees = 55;
-  const auto stands = [](const Fix& fix) { return fix.speed_m_s >= 0 && fix.speed_m_s < kStandingSpeed; };
   int steps = 0;
   int wild = 0;
   for (size_t at = 1; at < fixes.size(); ++at) {
-    if (!stands(fixes[at]) || std::min(fixes[at - 1].heading, fixes[at].heading) < 0) continue;
+    if (!is_standing(fixes[at]) || std::min(fixes[at - 1].heading, fixes[at].heading) < 0) continue;
     ++steps;
-    wild +=
-        heading_difference(fixes[at - 1].heading, fixes[at].heading) > kWildDegrees && stands(fixes[at - 1]) ? 1 : 0;
+    wild += is_wild_turn(fixes[at - 1].heading, fixes[at].heading) && is_standing(fixes[at - 1]) ? 1 : 0;
   }
-  if (4 * wild <= steps) return;
+  if (!are_headings_wild(steps, wild)) return;
   for (Fix& fix : fixes) {
-    if (stands(fix)) fix.heading = Fix::kUnknown;
+    if (is_standing(fix)) fix.heading = Fix::kUnknown;
   }
 }
 

@@ -22,6 +22,11 @@ void drop_nil_speeds(auto& fixes) {
   for (Fix& fix : fixes) fix.speed_m_s = Fix::kUnknown;
 }
 
+// Headings are wild if, of the steps to a fix at a standstill, over a quarter turn wildly from another such fix.
+inline bool is_standing(const Fix& fix) { return fix.speed_m_s >= 0 && fix.speed_m_s < 2; }
+inline bool is_wild_turn(float from, float to) { return heading_difference(from, to) > 55; }
+inline bool are_headings_wild(int steps, int wild_steps) { return 4 * wild_steps > steps; }
+
 // Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
 void drop_wild_headings(std::span<Fix> fixes);
 

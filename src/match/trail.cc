@@ -4,6 +4,7 @@
 #include "map/spare_turns.h"
 #include "match/fifth_rule.h"
 #include "match/follower.h"
+#include "match/trail_memory.h"
 #include "match/workspace.h"
 
 namespace kestrel::match {
@@ -26,6 +27,10 @@ constexpr int64_t kArrivalMs = 30'000;
 
 // A trail shows which way a car faces only if the other way costs this much more.
 constexpr float kFacingCost = 0.1F;
+
+// A memory puts no car further from its fix than the greater of these.
+constexpr float kFurthestFromFixM = 100;
+constexpr float kFurthestFromFixErrors = 6;
 
 struct TrailWorkspace {
   explicit TrailWorkspace(const map::Map& map) : graph(map) { follower.keep_copies_in(&copies); }
@@ -77,7 +82,8 @@ bool has_restricted_copy(const map::Map& map, SegmentId original) {
 
 // The filter's whole state is the trace and its copies, and it takes one fix at a time. Unless it may start
 // anew, it passes over any run of fixes that no road leads to.
-std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixes, bool may_start_anew = true) {
+std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixes, bool may_start_anew = true,
+                                  TrailMemory* memory = nullptr) {
   if (fixes.size() < 2) return {};
   auto& [graph, follower, copies] = workspace_for<TrailWorkspace>(map);
   Trace trace;
@@ -87,6 +93,7 @@ std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixe
                               (may_start_anew || trace.hypotheses().empty()));
     if (trace.is_news(fix)) is_placed = follower.follow(trace, fix).has_value();
   }
+  if (memory != nullptr) memory->keep(graph, trace, copies);
   if (!is_placed) return {};
   std::vector<Whereabouts> places;
   places.reserve(trace.hypotheses().size());
@@ -101,16 +108,9 @@ std::optional<SegmentId> copy_on(SegmentId original, std::span<const Whereabouts
   return own == places.end() ? std::nullopt : std::optional{own->copy};
 }
 
-}  // namespace
-
-std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  return filtered(map, telling_fixes(shortened ? *shortened : fixes));
-}
-
-map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin) {
-  const std::vector<Whereabouts> places = follow_trail(map, fixes);
-  pin = pin_at(map, places, pin);
+// Takes a pin that pin_at has put at the places of these fixes.
+map::Pin within_restriction(const map::Map& map, std::span<const Fix> fixes, std::span<const Whereabouts> places,
+                            map::Pin pin) {
   SegmentId& road = pin.road.segment;
   if (pin.rule->version < 5 || !pin.heading || !road.valid() || !has_restricted_copy(map, road)) return pin;
 
@@ -127,6 +127,63 @@ map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin
   // A run of strays makes the filter start anew, and so lose what the car had entered.
   if (!copy || !copy->valid()) copy = copy_on(road, filtered(map, all, false));
   if (copy && copy->valid()) road = *copy;
+  return pin;
+}
+
+// Moves a memory on to a fix. Returns whether its places are then that fix's, and rest on earlier fixes too.
+bool step(const map::Map& map, TrailMemory& memory, Fix fix) {
+  const int64_t elapsed_ms = fix.unix_ms - memory.unix_ms();
+  const bool is_recent = memory.unix_ms() != 0 && std::abs(elapsed_ms) <= kLongestMoveMs;
+  const bool is_near = is_recent && is_in_trail(memory.place(), fix.place);
+  // A fix that comes late, or one that no car could have got to, must not cost the driver the memory.
+  if (is_recent && (elapsed_ms < 0 || (elapsed_ms == 0 && fix.place != memory.place()))) return false;
+  if (is_recent && !is_near && memory.pass_over()) return false;
+  if (!is_near) memory = {};
+
+  auto& [graph, follower, copies] = workspace_for<TrailWorkspace>(map);
+  if (elapsed_ms != 0) fix = memory.tidied(fix);
+  Trace trace = memory.resume(graph, follower, copies);
+  const bool has_past = !trace.hypotheses().empty();
+  const EnteredCopies entered = copies;
+  follower.set_looks_around(true);
+  const bool is_news = elapsed_ms != 0 && trace.is_news(fix);
+  const std::optional<Move> move = is_news ? follower.follow(trace, fix) : std::nullopt;
+  memory.keep(graph, trace, copies);
+  // A run of strays makes the filter start anew, and so lose what the car had entered.
+  if (move && !move->path.is_known() && has_past) memory.enter(map, entered.front());
+  return has_past && (move || !is_news);
+}
+
+}  // namespace
+
+std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  return filtered(map, telling_fixes(shortened ? *shortened : fixes));
+}
+
+map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin, TrailMemory* memory) {
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  const std::vector<Whereabouts> places = filtered(map, telling_fixes(shortened ? *shortened : fixes), true, memory);
+  pin = within_restriction(map, fixes, places, pin_at(map, places, pin));
+  if (memory == nullptr || fixes.empty()) return pin;
+  if (memory->unix_ms() == 0) {
+    step(map, *memory, fixes.back());
+    return pin;
+  }
+  for (const Fix& fix : fixes) memory->tidied(fix);
+  if (shortened) memory->set_time(memory->unix_ms() + fixes.back().unix_ms - shortened->back().unix_ms);
+  memory->enter(map, pin.road.segment);
+  return pin;
+}
+
+map::Pin pin_after(const map::Map& map, TrailMemory& memory, Fix fix, map::Pin pin) {
+  if (!step(map, memory, fix)) return pin;
+  const std::span<const Whereabouts> places = memory.places();
+  const float furthest_m = std::max(kFurthestFromFixM, kFurthestFromFixErrors * Receiver::claim_of(fix));
+  if (distance_m(map::pose_at(map, places.front().position).place, fix.place) > furthest_m) return pin;
+  pin = pin_at(map, places, pin);
+  if (const std::optional<SegmentId> copy = copy_on(pin.road.segment, places); pin.heading && copy && copy->valid())
+    pin.road.segment = *copy;
   return pin;
 }
 

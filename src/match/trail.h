@@ -9,6 +9,8 @@
 
 namespace kestrel::match {
 
+class TrailMemory;
+
 // One place where a driver may be.
 struct Whereabouts {
   map::Position position;
@@ -32,6 +34,11 @@ std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> 
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin);
 
 // The same from the fixes themselves, by the pin's rule. A driver who has entered a restriction via ways gets its copy.
-map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin);
+// An empty `memory` gets what the driver's next fix needs.
+map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin, TrailMemory* memory = nullptr);
+
+// The same from one new fix and the memory of those before, which moves on to it. That takes one step of the filter.
+// Whatever the memory says, the pin is never put on a road that is too far from the fix for a GPS error.
+map::Pin pin_after(const map::Map& map, TrailMemory& memory, Fix fix, map::Pin pin);
 
 }  // namespace kestrel::match

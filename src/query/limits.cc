@@ -123,6 +123,12 @@ Result<> check_request(const v1::MatrixRequest& request) {
   return check_metric(request);
 }
 
+Result<> check_request(const v1::PlaceRequest& request) {
+  if (Result<> sound = check_side("points", request.points()); !sound) return sound;
+  if (Result<> sound = check_have_no_profiles("points", request.points()); !sound) return sound;
+  return parse_profile(request.profile()).map([](Profile) {});
+}
+
 Result<> check_request(const v1::RouteRequest& request) {
   const Points& points = request.points();
   if (request.alternatives() > 0 && points.size() > 2)

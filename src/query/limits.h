@@ -30,6 +30,7 @@ std::string problem_with(const v1::Point& point);
 // Fails with `invalid_argument`, naming the field. A matrix needs only one sound point on each side, and lists the
 // others as unplaced, so that one phone cannot fail a matching call.
 Result<> check_request(const v1::MatrixRequest& request);
+Result<> check_request(const v1::PlaceRequest& request);
 Result<> check_request(const v1::RouteRequest& request);
 Result<> check_request(const v1::NavigateRequest& request);
 Result<> check_request(const v1::MatchRequest& request);

@@ -42,6 +42,7 @@ void for_each_point(const CallPoints& call, const auto& visit) {
     add(fix);
     hash = hash64(fix.vehicle(), hash);
   }
+  if (point.trail().empty()) hash = hash64(point.previous_hint());
   add(point);
   return hash | 1;
 }
@@ -52,15 +53,20 @@ map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule_;
   pin.starts_under = role == Role::kStart ? &costs_.barriers : nullptr;
-  if (!point.trail().empty()) pin.trail = hash_of_trail(point);
+  if (client::has_past(point, rule_)) pin.trail = hash_of_trail(point);
   return pin;
 }
 
-[[gnu::noinline]] bool Placer::complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap) {
+[[gnu::noinline]] bool Placer::complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap,
+                                        std::string* memory) {
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
                                    : map::take_hint(map, point.hint(), pin, snap);
-  if (given == map::HintGives::kNothing && !point.trail().empty()) client::follow_trail(map, point, pin);
+  if (given == map::HintGives::kNothing) {
+    if (pin.trail != 0 || memory != nullptr) client::follow_trail(map, point, pin, memory);
+  } else if (memory != nullptr) {
+    *memory = map::memory_in(map, point.hint());
+  }
   return given == map::HintGives::kPinAndSnap;
 }
 
@@ -98,6 +104,9 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     Snapped& out = snapped[call];
     out.profile = calls[call].profile;
     const map::Map& map = costs_.map().of(out.profile);
+    // Until the hints are made, they hold their memories.
+    out.hints.assign(calls[call].wants_hints ? lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()) : 0, {});
+    const int remembered = calls[call].wants_hints && rule_.has_memories() ? calls[call].starts : 0;
     // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
     out.pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
     // A copy takes a few vector stores, and a new one a loop over its slots.
@@ -108,8 +117,9 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     for_each_point(calls[call],
                    [&, pins = out.pins.data(), snaps = out.snaps.data()](const v1::Point& point, int index, Role role) {
                      map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role)};
-                     const bool is_bare = point.hint().empty() && point.trail().empty();
-                     if (is_bare || !complete(map, point, *pin, snaps[index])) *search++ = {pin, &snaps[index]};
+                     std::string* const memory = index < remembered ? &out.hints[index] : nullptr;
+                     const bool is_bare = point.hint().empty() && pin->trail == 0 && memory == nullptr;
+                     if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
                    });
     searches.resize(search - searches.data(), boost::container::default_init);
     if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
@@ -118,11 +128,12 @@ Snapped Placer::snap_all(const CallPoints& call) const {
   }
   for (size_t call = 0; call < calls.size(); ++call) {
     Snapped& out = snapped[call];
-    out.hints.resize(calls[call].wants_hints ? out.pins.size() : 0);
     if (out.hints.empty()) continue;
     for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
-      out.hints[index] =
-          map::hint_for(costs_.map().of(out.profile), asked_pin(point, role), out.pins[index], out.snaps[index]);
+      const map::Map& map = costs_.map().of(out.profile);
+      std::string hint = map::hint_for(map, asked_pin(point, role), out.pins[index], out.snaps[index]);
+      map::append_memory(map, out.hints[index], hint);
+      out.hints[index] = std::move(hint);
     });
   }
 }
@@ -142,6 +153,30 @@ void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role rol
   entry.set_lon(snap.place.lon());
   entry.set_lat(snap.place.lat());
   entry.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+}
+
+const char* problem_with_previous_hint(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
+  if (point.previous_hint().empty()) return nullptr;
+  if (!rule.has_memories()) return "the cluster's upgrade is not complete";
+  if (!point.trail().empty()) return "the point has a trail too";
+  if (point.unix_ms() <= 0) return "the point has no unixMs";
+  if (client::memory_before(map, point)) return nullptr;
+  return "it is damaged, of another map or profile, or of a point with no unixMs";
+}
+
+void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const char* side, size_t index,
+                std::string reason) {
+  v1::Unplaced& point = *list.Add();
+  point.set_side(side);
+  point.set_index(index);
+  point.set_reason(std::move(reason));
+}
+
+void write_place(const map::Snap& snap, std::string hint, v1::Placement& placement) {
+  placement.set_hint(std::move(hint));
+  placement.set_lon(snap.place.lon());
+  placement.set_lat(snap.place.lat());
+  placement.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
 }
 
 std::string off_map_reason(const v1::Point& point) {

@@ -31,6 +31,8 @@ struct CallPoints {
         starts(call.sources_size()),
         wants_hints(call.with_positions()),
         profile(profile_in(call)) {}
+  CallPoints(const v1::PlaceRequest& call)
+      : lists{&call.points()}, starts(call.points_size()), wants_hints(true), profile(profile_in(call)) {}
   CallPoints(const v1::RouteRequest& call)
       : lists{&call.points()},
         starts(1),
@@ -74,12 +76,22 @@ class Placer {
 
  private:
   map::Pin asked_pin(const v1::Point& point, Role role) const;
-  // Completes an asked pin. Returns whether the point's hint has given the snap too.
-  static bool complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap);
+  // Completes an asked pin. Returns whether the point's hint has given the snap too. `memory` gets what the driver's
+  // next fix needs.
+  static bool complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap,
+                       std::string* memory = nullptr);
 
   const overlay::Costs& costs_;
   const map::SnapRule& rule_;
 };
+
+// Why a point's `previous_hint` is of no use. Null if it has none, or if that is heeded.
+const char* problem_with_previous_hint(const map::Map& map, const v1::Point& point, const map::SnapRule& rule);
+
+void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const char* side, size_t index,
+                std::string reason);
+// All but its positions.
+void write_place(const map::Snap& snap, std::string hint, v1::Placement& placement);
 
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);

@@ -8,20 +8,22 @@
 
 namespace kestrel::query {
 
+inline bool has_trails(const v1::Point& point) { return !point.trail().empty() || !point.previous_hint().empty(); }
 inline bool has_trails(const google::protobuf::RepeatedPtrField<v1::Point>& points) {
-  return std::ranges::any_of(points, [](const v1::Point& point) { return !point.trail().empty(); });
+  return std::ranges::any_of(points, [](const v1::Point& point) { return has_trails(point); });
 }
 
-// Whether a call has a trail, or in Navigate an accuracy. Its answer then says that they were heeded.
+// Whether a call has a trail or a previous hint, or in Navigate an accuracy. Its answer then says so.
 inline bool has_trails(const v1::MatrixRequest& call) {
   return has_trails(call.sources()) || has_trails(call.targets());
 }
+inline bool has_trails(const v1::PlaceRequest& call) { return has_trails(call.points()); }
 inline bool has_trails(const v1::RouteRequest& call) { return has_trails(call.points()); }
 inline bool has_trails(const v1::NavigateRequest& call) {
-  return !call.position().trail().empty() || call.position().has_accuracy() || !call.destination().trail().empty() ||
+  return has_trails(call.position()) || call.position().has_accuracy() || has_trails(call.destination()) ||
          has_trails(call.stops());
 }
-inline bool has_trails(const v1::IsochroneRequest& call) { return !call.point().trail().empty(); }
+inline bool has_trails(const v1::IsochroneRequest& call) { return has_trails(call.point()); }
 inline bool has_trails(const v1::MatchRequest& /*call*/) { return false; }
 
 // Whether a source has a profile that is not the call's.

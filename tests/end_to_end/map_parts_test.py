@@ -104,6 +104,12 @@ class PartsCluster(unittest.TestCase):
         wait_for("the nodes", lambda: all(map(cls.cluster.is_ready, cls.cluster.everyone())))
         ends = list(zip(cls.places, cls.places[2:] + cls.places[:2]))
         replies = [cls.answer("Batch", {"calls": [{"route": {"points": pair}} for pair in ends[:2]]})]
+        hints = [""] * len(cls.places)
+        for step in range(1, 4):
+            fixes = [place | {"lat": place["lat"] + 0.0003 * step, "unixMs": 4000 * step} for place in cls.places]
+            points = [fix | {"previousHint": hint} for fix, hint in zip(fixes, hints)]
+            replies.append(cls.answer("Place", {"points": points}))
+            hints = [placement["hint"] for placement in replies[-1]["placements"]]
         for start, end in ends:
             route = cls.answer("Route", {"points": [start, end], "withSegmentTimes": True})
             way = {"segments": route["segments"], "map": route["snapshot"]["map"]}
@@ -150,6 +156,7 @@ class MapParts(PartsCluster):
         for start, end in itertools.permutations(ends, 2):
             self.answer("Matrix", {"sources": [start], "targets": [end], "withDistances": True})
             self.answer("Route", {"points": [start, end]})
+            self.answer("Place", {"points": [start, end]})
         self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 

@@ -164,6 +164,27 @@ def read_tolls(reply: Message) -> list[Toll] | None:
 
 
 @dataclass(frozen=True)
+class Placements:
+    snapshot: Snapshot
+    # Each point's (lon, lat) on its road, or NaN, and its hint, or "".
+    coordinates: Floats
+    hints: list[str] = field(repr=False)
+    # By a point's index: why it has no place, and why its `previous_hint` was of no use.
+    problems: dict[int, str]
+    ignored_hints: dict[int, str]
+
+    @staticmethod
+    def read(reply: Message) -> "Placements":
+        return Placements(
+            Snapshot.read(reply),
+            np.array([(at.lon, at.lat) if at.positions else (np.nan, np.nan) for at in reply.placements]),
+            [at.hint for at in reply.placements],
+            {point.index: point.reason for point in reply.unplaced},
+            {point.index: point.reason for point in reply.ignored_hints},
+        )
+
+
+@dataclass(frozen=True)
 class Isochrone:
     snapshot: Snapshot
     # A FeatureCollection, with a feature for each time.

@@ -16,6 +16,8 @@ from .transport import KestrelError
 
 # A node takes a batch of more work for a large call.
 MAX_WORK = 64
+# Placing more points is a large call.
+MAX_QUICK_PLACINGS = 256
 # So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
 _FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int, "sequence": int}
 
@@ -57,6 +59,8 @@ class Point:
     accuracy: float | None = None
     # For a source of a matrix: its own vehicle, in place of the call's.
     profile: str = ""
+    # The whole hint of this driver's previous fix. With `unix_ms` it stands for the trail.
+    previous_hint: str = ""
 
 
 Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
@@ -88,9 +92,14 @@ def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
 
 def _fields_of_point(point: Point) -> dict[str, Any]:
     with checked():
-        own = fields_of(vars(point) | {"hint": None, "trail": None, "profile": None})
+        own = fields_of(vars(point) | {"hint": None, "trail": None, "profile": None, "previous_hint": None})
         trail = [pb.Fix(**fields_of(fix)) for fix in point.trail]
-        return own | {"hint": point.hint, "profile": point.profile, "trail": trail}
+        return own | {
+            "hint": point.hint,
+            "profile": point.profile,
+            "trail": trail,
+            "previous_hint": point.previous_hint,
+        }
 
 
 def fields_of_points(name: str, points: Points) -> list[dict[str, Any]]:
@@ -130,6 +139,8 @@ class Query:
     @property
     def is_live(self) -> bool:
         """If not, a node may have to customize its metric first."""
+        if self.method == "Place":
+            return True
         return not (self.request.avoid or self.request.depart_unix_ms or getattr(self.request, "arrive_unix_ms", 0))
 
 

@@ -4,8 +4,9 @@ from collections.abc import Iterable, Mapping, Sequence, Sized
 
 import numpy as np
 
-from .answers import Isochrone, Matrix, Navigation, Receipt, Route, Snapshot, Trace
+from .answers import Isochrone, Matrix, Navigation, Placements, Receipt, Route, Snapshot, Trace
 from .calls import (
+    MAX_QUICK_PLACINGS,
     MAX_WORK,
     Avoid,
     Fix,
@@ -126,6 +127,13 @@ class Client:
     ) -> Matrix:
         query = MatrixCall(sources, targets, distances, hints, profile, avoid, depart, with_range).query()
         return Matrix.read(self._ask(query), len(query.request.sources))
+
+    def place(self, points: Points, *, profile: str = "car") -> Placements:
+        """Places drivers as a matrix does its sources, and gives their hints. A Fleet keeps those."""
+        fields = fields_of_points("points", points)
+        with checked():
+            request = pb.PlaceRequest(points=fields, profile=on_wire(profile))
+        return Placements.read(self._ask(Query("Place", request, is_bulk=len(fields) > MAX_QUICK_PLACINGS)))
 
     # `steps` adds directions. Off, as it makes a large call. Turn it on for a driver. See journal/steps.md.
     def route(

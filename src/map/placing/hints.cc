@@ -1,6 +1,6 @@
 // A hint is a row of numbers in base 64, lowest digit first:
 //
-//   flags [trail heading road] [asked_about] [east north distance position...] checksum
+//   flags [trail heading road] [asked_about] [east north distance position...] checksum [~ memory checksum]
 #include "map/placing/hints.h"
 
 #include <bit>
@@ -11,9 +11,16 @@
 #include "map/barriers.h"
 #include "map/geometry.h"
 #include "map/paging/pager.h"
+#include "map/placing/digits.h"
 
 namespace kestrel::map {
 namespace {
+
+using digits::append;
+using digits::bias;
+using digits::kPosition;
+using digits::kWord;
+using digits::Reader;
 
 // Of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has changed.
 constexpr uint32_t kFirstVersion = 4;
@@ -22,58 +29,11 @@ enum Flag : uint8_t { kHasTrail = 1, kHasAsked = 2, kFitsCar = 4, kFitsPickup = 
 
 // The digits of each kind of number.
 constexpr size_t kFlags = 1;
-constexpr size_t kWord = 6;
 constexpr size_t kEast = 5;
 constexpr size_t kNorth = 4;
-constexpr size_t kPosition = 8;
 constexpr size_t kChecksum = 8;
 
 constexpr uint32_t kNoHeading = UINT32_MAX;
-
-constexpr std::string_view kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-constexpr std::array<uint8_t, 256> kValues = [] {
-  std::array<uint8_t, 256> values{};
-  for (size_t value = 0; value < kDigits.size(); ++value) values[kDigits[value]] = value;
-  return values;
-}();
-
-// What is added to a signed number.
-constexpr int64_t bias(size_t digits) { return int64_t{1} << (6 * digits - 1); }
-
-void append(std::string& text, size_t digits, uint64_t number) {
-  for (; digits > 0; --digits, number >>= 6) text += kDigits[number & 63];
-}
-void append(std::string& text, Position at) { append(text, kPosition, uint64_t{at.segment.value} << 16 | at.offset); }
-
-// Gives zeros after the end of its text.
-class Reader {
- public:
-  explicit Reader(std::string_view text) : text_(text) {}
-
-  bool has_more() const { return at_ < text_.size(); }
-  bool is_at_end() const { return at_ == text_.size(); }
-
-  template <size_t kCount>
-  uint64_t number() {
-    at_ += kCount;
-    if (at_ > text_.size()) return 0;
-    uint64_t sum = 0;
-#pragma GCC unroll 8
-    for (size_t digit = 0; digit < kCount; ++digit) {
-      sum |= uint64_t{kValues[static_cast<uint8_t>(text_[at_ - kCount + digit])]} << 6 * digit;
-    }
-    return sum;
-  }
-  uint32_t word() { return number<kWord>(); }
-  Position position() {
-    const uint64_t both = number<kPosition>();
-    return {SegmentId{both >> 16}, static_cast<uint16_t>(both)};
-  }
-
- private:
-  std::string_view text_;
-  size_t at_ = 0;
-};
 
 uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
 
@@ -85,6 +45,10 @@ uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) 
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
   seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
+}
+
+uint64_t memory_checksum_of(const Map& map, std::string_view text) {
+  return mix64(hash64(text, hash64(map.id(), static_cast<uint8_t>(map.profile())))) >> (64 - 6 * kChecksum);
 }
 
 bool is_as_without_barriers(const Map& map, const Pin& pin, const Snap& snap) {
@@ -109,19 +73,15 @@ const std::string& voucher() {
   return kText;
 }
 
-// The roads near a pin are there when it is placed, so any others are too far from it.
-bool has_road_of(const Map& map, Position at) {
-  return map.pager() == nullptr || map.pager()->has_all() || map.pager()->ask(std::array{at.segment});
-}
-
 // A snap that this wrongly refuses is only searched for again.
 bool is_as_near_as_it_says(const Map& map, const Pin& pin, const Snap& snap) {
   // The positions at a junction lie some metres apart.
   constexpr double kSlackM = 25;
   const auto is_near = [&](Coordinate place) { return distance_m(pin.place, place) <= snap.distance_m + kSlackM; };
   return snap.distance_m <= pin.radius_m + kSlackM && is_near(snap.place) &&
-         std::ranges::all_of(snap.positions(),
-                             [&](Position at) { return has_road_of(map, at) && is_near(pose_at(map, at).place); });
+         std::ranges::all_of(snap.positions(), [&](Position at) {
+           return has_road_of(map, at.segment) && is_near(pose_at(map, at).place);
+         });
 }
 
 bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
@@ -133,7 +93,7 @@ bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
     return false;
   }
   // Snapping holds it against the radius.
-  if (road.segment.valid() && !is_vouched_for && !has_road_of(map, road)) return false;
+  if (road.segment.valid() && !is_vouched_for && !has_road_of(map, road.segment)) return false;
   pin.trail = trail;
   pin.heading = heading;
   pin.road = road;
@@ -171,6 +131,27 @@ HintGives take_any_of(const Map& map, std::string_view joined, Pin& pin, Snap& s
 
 }  // namespace
 
+bool has_road_of(const Map& map, SegmentId id) {
+  return map.pager() == nullptr || map.pager()->has_all() || map.pager()->ask(std::array{id});
+}
+
+void append_memory(const Map& map, std::string_view memory, std::string& hint) {
+  if (hint.empty() || memory.empty()) return;
+  (hint += kBeforeMemory) += memory;
+  append(hint, kChecksum, memory_checksum_of(map, hint));
+}
+
+std::string_view memory_in(const Map& map, std::string_view hint) {
+  if (hint.starts_with(voucher())) hint.remove_prefix(voucher().size());
+  if (hint.size() <= kChecksum) return {};
+  const std::string_view text = hint.substr(0, hint.size() - kChecksum);
+  const size_t mark = text.find(kBeforeMemory);
+  if (mark == std::string_view::npos) return {};
+  std::string checksum;
+  append(checksum, kChecksum, memory_checksum_of(map, text));
+  return hint.ends_with(checksum) ? text.substr(mark + 1) : std::string_view{};
+}
+
 std::string with_checksum(const Map& map, const Pin& asked, std::string fields) {
   append(fields, kChecksum, checksum_of(map, asked, fields));
   return fields;
@@ -207,6 +188,7 @@ std::string vouched_for(std::string_view hint) { return voucher() + std::string{
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap) {
   const bool is_vouched_for = hint.starts_with(voucher());
   if (is_vouched_for) hint.remove_prefix(voucher().size());
+  hint = hint.substr(0, hint.find(kBeforeMemory));
   if (hint.size() <= kChecksum || pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const std::string_view text = hint.substr(0, hint.size() - kChecksum);
   if (Reader{hint.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text))

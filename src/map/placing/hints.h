@@ -31,6 +31,17 @@ HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap)
 // For a hint that a replica has made. This process then takes it without reading its roads, which it may lack.
 std::string vouched_for(std::string_view hint);
 
+// Whether a segment that a hint names can be read. The roads near a pin are there when it is placed, so any others are
+// too far from it.
+bool has_road_of(const Map& map, SegmentId id);
+
+// A driver's hint may go on with a memory of the fixes so far (match/trail_memory.h), which only the next fix needs.
+constexpr char kBeforeMemory = '~';
+// Adds a memory, unless that or the hint is empty, and a checksum over all of it, the map and its profile.
+void append_memory(const Map& map, std::string_view memory, std::string& hint);
+// Empty if the hint has none, is damaged anywhere, or is of another map or profile.
+std::string_view memory_in(const Map& map, std::string_view hint);
+
 // Ends the fields of a hint with their checksum.
 std::string with_checksum(const Map& map, const Pin& asked, std::string fields);
 

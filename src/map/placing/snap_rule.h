@@ -20,6 +20,9 @@ struct RoadPenalties {
 };
 
 struct SnapRule {
+  // Whether hints remember a driver's fixes, for `previous_hint`.
+  bool has_memories() const { return version >= 6; }
+
   // A pin with a heading is a car under way. One without is likely an address, which is met where a car can stop.
   RoadPenalties moving;
   RoadPenalties standing;

@@ -26,6 +26,12 @@ Workload workload_of(const v1::MatrixRequest& request) {
           cost_of_table(request.sources_size(), request.targets_size(), request.with_distances()) + trails * 30us};
 }
 
+Workload workload_of(const v1::PlaceRequest& request) {
+  Duration cost = 10us;
+  for (const v1::Point& point : request.points()) cost += point.trail().empty() ? 6us : 30us;
+  return {Kind::kPlace, cost, true};
+}
+
 Workload workload_of(const v1::RouteRequest& request) {
   const Duration leg = (request.continue_straight() ? 200us : 60us) + (request.with_steps() ? 500us : 0us);
   return {Kind::kRoute, std::max(request.points_size() - 1, 1) * leg + std::min(request.alternatives(), 3U) * 1500us};

@@ -16,16 +16,17 @@ class BlockRequest;
 
 // The work of a call, as far as its request shows it.
 struct Workload {
-  enum class Kind : uint8_t { kMatrix, kRoute, kNavigate, kMatch, kIsochrone, kBatch, kSmallCalls, kOther };
+  enum class Kind : uint8_t { kMatrix, kPlace, kRoute, kNavigate, kMatch, kIsochrone, kBatch, kSmallCalls, kOther };
 
   Kind kind = Kind::kOther;
   // On a usual map and machine.
   Duration nominal_cost = 2ms;
-  // Whether it is a batch of nothing but matching calls.
+  // Whether it is a batch of nothing but matching calls, or places drivers for such.
   bool is_matching = false;
 };
 
 Workload workload_of(const v1::MatrixRequest& request);
+Workload workload_of(const v1::PlaceRequest& request);
 Workload workload_of(const v1::RouteRequest& request);
 Workload workload_of(const v1::NavigateRequest& request);
 Workload workload_of(const v1::MatchRequest& request);

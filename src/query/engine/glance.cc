@@ -65,6 +65,7 @@ bool is_matching_in_osrm(std::string_view target) {
 
 bool is_matching_call(const net::Request& request) {
   if (request.target.starts_with("/table/")) return is_matching_in_osrm(request.target);
+  if (request.target == client::kPlace.path) return true;
   const bool is_batch = request.target == client::kBatch.path;
   if (!is_batch && request.target != client::kMatrix.path) return false;
   return request.has_type(net::kProtoType) ? is_matching_in_proto(request.body, is_batch)
@@ -79,8 +80,9 @@ Urgency urgency_at_a_glance(const net::Request& request) {
 }
 
 bool has_large_body(const net::Request& request) {
-  constexpr size_t kLargestBatchBytes = 48 << 10, kLargestCallBytes = 1 << 20;
+  constexpr size_t kLargestBatchBytes = 48 << 10, kLargestPlaceBytes = 192 << 10, kLargestCallBytes = 1 << 20;
   const size_t bytes = request.body.size();
+  if (bytes > kLargestPlaceBytes && request.target == client::kPlace.path) return true;
   return bytes > kLargestBatchBytes && (bytes > kLargestCallBytes || request.target == client::kBatch.path);
 }
 

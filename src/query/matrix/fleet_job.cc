@@ -183,6 +183,7 @@ Response FleetJob::join(std::span<Rows> all) const {
     paste_rows(part.low_ms(), rows.sources, pairs, *whole.mutable_low_ms());
     paste_rows(part.high_ms(), rows.sources, pairs, *whole.mutable_high_ms());
     paste_entries(part.moved(), rows.sources, *whole.mutable_moved());
+    paste_entries(part.ignored_hints(), rows.sources, *whole.mutable_ignored_hints());
     paste_entries(part.off_road(), rows.sources, *whole.mutable_off_road());
     paste_placements(rows, request_, whole);
   }

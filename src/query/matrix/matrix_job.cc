@@ -11,23 +11,11 @@ namespace {
 
 using overlay::kNoPath;
 
-void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const Side& side, uint32_t index,
-                std::string reason) {
-  v1::Unplaced& point = *list.Add();
-  point.set_side(side.direction() == overlay::Direction::kFromSource ? "source" : "target");
-  point.set_index(index);
-  point.set_reason(std::move(reason));
-}
-
 void list_placements(const Side& side, std::span<const map::Snap> snaps, std::span<const std::string> hints,
                      google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
   for (const map::Snap& snap : snaps) {
     v1::Placement& placement = *placements.Add();
-    if (!snap.placed()) continue;
-    placement.set_hint(hints[placements.size() - 1]);
-    placement.set_lon(snap.place.lon());
-    placement.set_lat(snap.place.lat());
-    placement.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+    if (snap.placed()) write_place(snap, hints[placements.size() - 1], placement);
   }
   for (const Part& part : side.parts()) {
     to_wire(side.positions(part), *placements[static_cast<int>(part.point)].mutable_positions());
@@ -171,7 +159,7 @@ void MatrixJob::list_points_without_answers(Response& response) const {
   for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) {
     if (matrix_.times_ms[pair] != kNoPath) source_joined[pair / columns] = target_joined[pair % columns] = true;
   }
-  const auto list = [&](const Side& side, const Points& points, std::span<const map::Snap> snaps,
+  const auto list = [&](const char* side, const Points& points, std::span<const map::Snap> snaps,
                         const std::vector<bool>& joined, const auto& why_no_way) {
     for (int i = 0; i < points.size(); ++i) {
       if (!snaps[i].placed()) {
@@ -181,9 +169,9 @@ void MatrixJob::list_points_without_answers(Response& response) const {
       }
     }
   };
-  list(sources_, request_.sources(), source_snaps(), source_joined,
+  list("source", request_.sources(), source_snaps(), source_joined,
        [&](const map::Snap& snap) { return why_no_way_from(costs_, snap); });
-  list(targets_, request_.targets(), target_snaps(), target_joined,
+  list("target", request_.targets(), target_snaps(), target_joined,
        [](const map::Snap&) { return "no open road leads to it from any source"; });
 }
 

@@ -6,6 +6,7 @@
 #include "map/open_turns.h"
 #include "query/navigate/barriers_ahead.h"
 #include "query/navigate/route_filter.h"
+#include "query/request_traits.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -46,7 +47,7 @@ v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point dri
 
 // Several steps place the driver. With the hint, they need not each follow the trail again.
 std::unique_ptr<v1::NavigateRequest> with_hint_for_trail(const Placer& placer, const v1::NavigateRequest& request) {
-  if (request.position().trail().empty()) return nullptr;
+  if (!has_trails(request.position())) return nullptr;
   auto hinted = std::make_unique<v1::NavigateRequest>(request);
   v1::RouteRequest alone;
   alone.mutable_points()->AddAllocated(hinted->release_position());

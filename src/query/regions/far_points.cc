@@ -146,6 +146,13 @@ net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& s
   co_return co_await points.make_placeable();
 }
 
+net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
+  FarPoints points{staged, profile_in(request), replicas, deadline};
+  for (v1::Point& point : *request.mutable_points()) points.add(point, Role::kStart);
+  co_return co_await points.make_placeable();
+}
+
 // Stopping at a waypoint takes the turns there.
 net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline) {

@@ -37,6 +37,8 @@ net::Task<Result<>> keep_placeable(const Request& request, MapKey before, const 
 // Waits until each point has its roads, or has been given a hint in their place. Those change no answer.
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline);
+net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline);
 net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline);
 net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, client::Balancer& replicas,

@@ -66,6 +66,9 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
         match::is_in_trail(client::place_of(fix), client::place_of(point)))
       add(fix.lon(), fix.lat());
   }
+  const std::optional<match::TrailMemory> before = client::memory_before(map_.of(profile_), point);
+  if (before && match::is_in_trail(before->place(), client::place_of(point)))
+    add(before->place().lon(), before->place().lat());
 }
 
 void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {

@@ -57,7 +57,11 @@ class RoadsNeeded {
       profile_ = profile_in(message);
     }
     if constexpr (requires { message.sources(); }) add_matrix(message.sources(), message.targets());
-    if constexpr (requires { message.points(); }) add(message.points(), Role::kStart);
+    if constexpr (std::is_same_v<decltype(message), const v1::PlaceRequest&>) {
+      for (const v1::Point& point : message.points()) add(point, Role::kStart);
+    } else if constexpr (requires { message.points(); }) {
+      add(message.points(), Role::kStart);
+    }
     if constexpr (requires { message.stops(); }) add(message.stops());
     if constexpr (requires { message.point(); }) add(message.point());
     if constexpr (requires { message.position(); }) add(message.position(), Role::kStart);

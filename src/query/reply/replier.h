@@ -6,6 +6,7 @@
 #include "query/reply/citation.h"
 #include "query/reply/ranges.h"
 #include "query/request_traits.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
 
@@ -29,9 +30,14 @@ class Replier {
     places_.clear();
     job.append_places(places_);
     const std::span<const Coordinate> passed = places_on_the_way(job, response, staged.snapshot->places_for(profile));
+    constexpr bool kUsesTraffic = ChoosesCosts<typename J::Request>;
     // "No route" is an answer too, and rests on every region.
-    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, passed,
-                          !std::is_same_v<typename J::Request, v1::MatchRequest>,      profile, staged.metric.slot};
+    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{},
+                          places_,
+                          passed,
+                          kUsesTraffic,
+                          profile,
+                          staged.metric.slot};
     if (!response) {
       cite_in(response.error(), staged, grounds, refuse_degraded, now);
       return response;
@@ -41,6 +47,9 @@ class Replier {
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails(request));
+    if constexpr (requires { response->ignored_hints(); }) {
+      if (response->snapshot().with_trails()) list_ignored_hints(staged, request, *response->mutable_ignored_hints());
+    }
     if constexpr (requires { request.with_range(); }) {
       if (request.with_range()) add_range(staged, *response);
     }
@@ -61,6 +70,22 @@ class Replier {
       }
     }
     return job.places_passed();
+  }
+
+  static void list_ignored_hints(const Staged& staged, const auto& request, auto& list) {
+    const map::Map& map = staged.costs.map().of(profile_in(request));
+    const map::SnapRule& rule = snapshot::snap_rule_of(staged.snapshot->manifest);
+    const auto check = [&](const char* side, const v1::Point& point, int index = 0) {
+      if (const char* problem = problem_with_previous_hint(map, point, rule)) list_point(list, side, index, problem);
+    };
+    const auto check_all = [&](const char* side, const Points& points) {
+      for (int i = 0; i < points.size(); ++i) check(side, points[i], i);
+    };
+    if constexpr (requires { request.sources(); }) check_all("source", request.sources());
+    if constexpr (requires { request.targets(); }) check_all("target", request.targets());
+    if constexpr (requires { request.points(); }) check_all("point", request.points());
+    if constexpr (requires { request.point(); }) check("point", request.point());
+    if constexpr (requires { request.position(); }) check("position", request.position());
   }
 
   static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }

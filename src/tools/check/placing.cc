@@ -12,9 +12,9 @@ namespace {
 map::Pin pin_of(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule;
-  if (map::Snap unused; point.trail().empty() && client::is_sound(point))
+  if (map::Snap unused; !client::has_past(point, rule) && client::is_sound(point))
     map::take_hint(map, point.hint(), pin, unused);
-  if (!point.trail().empty()) client::follow_trail(map, point, pin);
+  if (client::has_past(point, rule)) client::follow_trail(map, point, pin);
   return pin;
 }
 

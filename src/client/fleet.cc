@@ -1,0 +1,42 @@
+#include "client/fleet.h"
+
+#include "client/methods.h"
+#include "map/placing/hints.h"
+
+namespace kestrel::client {
+
+Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
+  std::vector<std::pair<Driver*, const v1::Point*>> moved;
+  for (const auto& [name, fix] : fixes) {
+    Driver& driver = drivers_[name];
+    driver.point = fix;
+    driver.point.clear_unix_ms();
+    driver.point.clear_speed();
+    driver.point.clear_accuracy();
+    driver.point.clear_trail();
+    driver.point.clear_previous_hint();
+    moved.emplace_back(&driver, &fix);
+  }
+  for (size_t first = 0; first < moved.size(); first += kMostQuickPlacings) {
+    const auto part = std::span{moved}.subspan(first, std::min<size_t>(kMostQuickPlacings, moved.size() - first));
+    v1::PlaceRequest request;
+    request.set_profile(profile_);
+    for (const auto& [driver, fix] : part) (*request.add_points() = *fix).set_previous_hint(driver->hint);
+    const Result<v1::PlaceResponse> placed = client_.place(std::move(request));
+    if (!placed) return error_of(placed);
+    for (size_t i = 0; i < std::min<size_t>(part.size(), placed->placements_size()); ++i) {
+      const std::string& hint = placed->placements(static_cast<int>(i)).hint();
+      if (hint.empty()) continue;
+      part[i].first->hint = hint;
+      part[i].first->point.set_hint(hint.substr(0, hint.find(map::kBeforeMemory)));
+    }
+  }
+  return {};
+}
+
+std::optional<v1::Point> Fleet::point_of(const std::string& driver) const {
+  const auto found = drivers_.find(driver);
+  return found == drivers_.end() ? std::nullopt : std::optional{found->second.point};
+}
+
+}  // namespace kestrel::client

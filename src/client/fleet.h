@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "client/client.h"
+
+namespace kestrel::client {
+
+// Keeps the hints of drivers of one profile, so that each fix is placed once and no trail is sent. Borrows the client.
+// It is for one thread at a time.
+class Fleet {
+ public:
+  explicit Fleet(Client& client, std::string profile = {}) : client_(client), profile_(std::move(profile)) {}
+
+  // Places each driver's newest fix, which needs its `unix_ms`. It waits for the replies. If a call fails, the drivers
+  // still have their new fixes, which are placed as lone points.
+  Result<> update(const std::map<std::string, v1::Point>& fixes);
+  // The driver's newest fix with its hint, as a point of any call.
+  std::optional<v1::Point> point_of(const std::string& driver) const;
+  void forget(const std::string& driver) { drivers_.erase(driver); }
+
+ private:
+  struct Driver {
+    v1::Point point;
+    // The newest whole hint. It outlasts a fix that was off the map or whose call failed.
+    std::string hint;
+  };
+
+  Client& client_;
+  std::string profile_;
+  std::unordered_map<std::string, Driver> drivers_;
+};
+
+}  // namespace kestrel::client

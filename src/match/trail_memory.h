@@ -1,0 +1,62 @@
+// What a driver's fixes so far have taught the filter, in a form that travels in a hint. See journal/place.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "match/follower.h"
+#include "match/trail.h"
+
+namespace kestrel::match {
+
+class TrailMemory {
+ public:
+  // The text comes from callers. So whatever it says, every number is brought within the range that the filter can
+  // work with, and every segment is one of this profile. No road is read.
+  static std::optional<TrailMemory> read(const map::Map& map, std::string_view text);
+  // Its numbers are rounded. Empty if no fix has been heard.
+  std::string text() const;
+
+  // Of the latest fix that was on a road. The time is 0 if there is none.
+  int64_t unix_ms() const { return trace_.motion().unix_ms(); }
+  Coordinate place() const { return trace_.motion().place(); }
+  // Likeliest first.
+  std::span<const Whereabouts> places() const { return {places_.data(), places_.size()}; }
+
+  // The next fix without a speed or a heading that means nothing, by the rules of tidy.h for whole trails.
+  Fix tidied(Fix fix);
+  // For a fix so far off that no road is read for it. False if the one before was a stray too.
+  bool pass_over() { return !std::exchange(trace_.was_wild_, true); }
+
+  // Readies a follower for the next fix, and gives the trace to go on with. It leaves out places that no fix at
+  // place() can have led to, and reads only the roads near there.
+  Trace resume(PieceGraph& graph, Follower& follower, EnteredCopies& copies) const;
+  // Takes the trace over after a fix.
+  void keep(const PieceGraph& graph, const Trace& trace, const EnteredCopies& copies);
+  // For a trail whose last wait was shortened.
+  void set_time(int64_t unix_ms) { trace_.motion_.unix_ms_ = unix_ms; }
+  // Puts the car on a restriction's copy, if it is on that one's original and has entered no other.
+  void enter(const map::Map& map, SegmentId copy);
+
+ private:
+  static constexpr size_t kMostPlaces = 6;
+
+  // Calls `field` for each number of the text that is not a place's, for reading and writing alike.
+  static void visit(auto& memory, auto& field);
+
+  // It has no hypotheses, as those name one thread's pieces.
+  Trace trace_;
+  boost::container::small_vector<Whereabouts, kMostPlaces> places_;
+  boost::container::small_vector<Belief, kMostPlaces> beliefs_;
+  // Of the two latest fixes, as the device gave them. Only the latest is kept in the text.
+  float heading_ = Fix::kUnknown;
+  float heading_before_ = Fix::kUnknown;
+  bool stands_ = false;
+  bool gives_speeds_ = false;
+  // Recent steps to a fix at a standstill, and how many of them turned wildly.
+  uint8_t standing_steps_ = 0;
+  uint8_t wild_steps_ = 0;
+};
+
+}  // namespace kestrel::match

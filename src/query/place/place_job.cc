@@ -1,0 +1,22 @@
+#include "query/place/place_job.h"
+
+namespace kestrel::query {
+
+PlaceJob::PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule) {
+  Snapped snapped = Placer{costs, rule}.snap_all(request);
+  response_.set_map(costs.map().id());
+  for (int i = 0; i < request.points_size(); ++i) {
+    snapped.clear_barriers(costs, i, Role::kStart, "point", i, *response_.mutable_moved());
+    const map::Snap& snap = snapped.snaps[i];
+    v1::Placement& placement = *response_.add_placements();
+    if (!snap.placed()) {
+      list_point(*response_.mutable_unplaced(), "point", i, off_map_reason(request.points(i)));
+      continue;
+    }
+    write_place(snap, std::move(snapped.hints[i]), placement);
+    to_wire(snap.positions(), *placement.mutable_positions());
+    list_if_off_road(snap, "point", i, *response_.mutable_off_road());
+  }
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "query/job.h"
+
+namespace kestrel::query {
+
+// The Job of a Place call. It places its points as a matrix does its sources, and needs no region's costs.
+class PlaceJob {
+ public:
+  using Request = v1::PlaceRequest;
+  using Response = v1::PlaceResponse;
+
+  PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
+
+  static bool solve_here(const overlay::Costs& /*costs*/, overlay::Search& /*search*/) { return true; }
+  static net::Task<Result<>> solve(AcrossRegions& /*regions*/) { co_return Result<>{}; }
+  Result<Response> reply() { return std::move(response_); }
+  static std::span<const RegionId> regions_used() { return {}; }
+  static std::span<const Coordinate> places_passed() { return {}; }
+  static void append_places(std::vector<Coordinate>& /*places*/) {}
+
+ private:
+  Response response_;
+};
+static_assert(PlainJob<PlaceJob>);
+
+}  // namespace kestrel::query

@@ -1,0 +1,119 @@
+"""Place, `previousHint` and both libraries' fleets, on a cluster whose nodes each hold only some regions."""
+
+import json
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from harness import KESTREL, PATIENCE_S, ClusterTest, post
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from kestrel_client import Client, Fleet, KestrelError, Point  # noqa: E402
+
+START_MS = 1_700_000_000_000
+NOWHERE = {"lon": 0, "lat": 0}
+
+
+class Place(ClusterTest):
+    build_flags = ("--profiles", "car,bicycle")
+    node_flags = ("--max-segments", 60000)
+
+    def setUp(self):
+        self.client = self.enterContext(Client(self.urls, timeout=PATIENCE_S, bulk_timeout=PATIENCE_S))
+        ends = [(point["lon"], point["lat"]) for point in self.middles]
+        lines = [self.client.route([start, end]).coordinates for start, end in zip(ends, ends[1:] + ends[:1])]
+        # A driver in each region, with a fix in the middle of each of the first stretches of a route.
+        self.drives = [
+            [
+                {"lon": lon, "lat": lat, "unixMs": START_MS + 8000 * at}
+                for at, (lon, lat) in enumerate(((line[:-1] + line[1:]) / 2)[:6].tolist())
+            ]
+            for line in lines
+            if len(line) > 6
+        ]
+        self.assertGreater(len(self.drives), 2)
+
+    def last_fixes(self, profile=""):
+        """Each with its previous hint. Every step is taken on another node."""
+        hints = [""] * len(self.drives)
+        for step, fixes in enumerate(zip(*self.drives)):
+            points = [fix | {"previousHint": hint} for fix, hint in zip(fixes, hints)]
+            reply = self.call("Place", {"points": points, "profile": profile}, self.urls[-1 - step % 4])
+            self.assertNotIn("ignoredHints", reply)
+            self.assertEqual(reply["map"], reply["snapshot"]["map"])
+            hints = [placement["hint"] for placement in reply["placements"]]
+        return points
+
+    def test_every_call_on_every_node_places_a_previous_hint_alike(self):
+        for profile in ("", "bicycle"):
+            points, pickup = self.last_fixes(profile), self.middles[0]
+            matrix = {"sources": points, "targets": [pickup], "withPositions": True, "profile": profile}
+            times = self.call("Matrix", matrix)
+            placements = times["sourcePositions"]
+            self.assertIn(1, [len(placement["positions"]) for placement in placements])
+            for url in self.urls:
+                self.assertEqual(
+                    self.call("Place", {"points": points, "profile": profile}, url)["placements"], placements
+                )
+            hinted = [{"lon": at["lon"], "lat": at["lat"], "hint": of["hint"]} for at, of in zip(points, placements)]
+            self.assertEqual(self.call("Matrix", matrix | {"sources": hinted})["sourcePositions"], placements)
+            routes = [{"route": {"points": [point, pickup], "profile": profile}} for point in points]
+            results = self.call("Batch", {"calls": routes})["results"]
+            self.assertEqual([result["route"]["durationMs"] for result in results], times["durationsMs"])
+
+    def test_every_call_lists_a_previous_hint_that_it_ignores(self):
+        good, other = self.last_fixes()[:2]
+        bad = other | {"previousHint": other["previousHint"][1:]}
+        route = self.call("Route", {"points": [bad, good], "withPositions": True})
+        trip = {"position": bad, "destination": good, "segments": route["segments"], "map": route["snapshot"]["map"]}
+        matrix = {"sources": [good, bad], "targets": self.middles[:1]}
+        for reply, listed in [
+            (route, ("point", 0)),
+            (self.call("Place", {"points": [good, bad]}), ("point", 1)),
+            (self.call("Place", {"points": [good], "profile": "bicycle"}), ("point", 0)),
+            (self.call("Matrix", matrix), ("source", 1)),
+            (self.call("Matrix", matrix | {"sources": [good, good | {"profile": "bicycle"}]}), ("source", 1)),
+            (self.call("Batch", {"calls": [{"matrix": matrix}]})["results"][0]["matrix"], ("source", 1)),
+            (self.call("Navigate", trip), ("position", 0)),
+            (self.call("Isochrone", {"point": bad, "seconds": [60]}), ("point", 0)),
+        ]:
+            self.assertEqual([(point["side"], point["index"]) for point in reply["ignoredHints"]], [listed])
+
+    def test_points_off_the_map_are_unplaced_and_bad_calls_get_clear_errors(self):
+        reply = self.call("Place", {"points": [NOWHERE, *self.middles * 100, {"lon": 0, "lat": 91}]})
+        last = len(reply["placements"]) - 1
+        self.assertEqual(last, 100 * len(self.middles) + 1)
+        self.assertEqual([point["index"] for point in reply["unplaced"]], [0, last])
+        self.assertEqual([at for at, placement in enumerate(reply["placements"]) if not placement], [0, last])
+        for body, words in [
+            ({}, "points: has 0 points"),
+            ({"points": [NOWHERE] * 10_001}, "from 1 to 10000"),
+            ({"points": [{"lon": 0, "lat": 91}]}, "points[0]: lon"),
+            ({"points": self.middles, "profile": "boat"}, "boat"),
+            ({"points": self.middles, "profile": "taxi"}, "taxi"),
+            ({"points": [NOWHERE | {"profile": "car"}]}, "profile of its own"),
+        ]:
+            status, reply = post(self.url, "Place", body)
+            self.assertEqual(status, 400, reply)
+            self.assertIn(words, reply["message"])
+
+    def test_both_libraries_fleets_keep_the_hints(self):
+        placements = self.call("Place", {"points": self.last_fixes()})["placements"]
+        hints = [placement["hint"].partition("~")[0] for placement in placements]
+        fleet = Fleet(self.client)
+        for fixes in zip(*self.drives):
+            fleet.update({name: Point(at["lon"], at["lat"], unix_ms=at["unixMs"]) for name, at in enumerate(fixes)})
+        drivers = [fleet[name] for name in range(len(hints))]
+        self.assertEqual(self.client.matrix(drivers, drivers[0], hints=True).source_hints, hints)
+        fleet.forget(0)
+        self.assertRaises(KeyError, lambda: fleet[0])
+        self.assertEqual(self.client.place([(0, 0), drivers[1]]).problems.keys(), {0})
+        self.assertRaises(KestrelError, self.client.place, drivers, profile="taxi")
+
+        words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": self.drives[0]})]
+        self.assertEqual(json.loads(subprocess.check_output(words))["hint"], hints[0])
+
+
+if __name__ == "__main__":
+    unittest.main()
