@@ -124,6 +124,28 @@ bool is_restricted_copy_of(const map::Map& map, SegmentId original, SegmentId co
          map::model_of(map, copy) == copy;
 }
 
+// A car that sets off from so low a speed may have turned round in the road. The filter knows no such turn, and would
+// take it for a drive to the next junction and back, which leaves it behind for good.
+constexpr float kTurningSpeed = 4;
+constexpr float kTurnedRoundCost = 3;
+// With no speeds it is not known when a car sets off, so one that seems slow is doubted at every fix, but less.
+constexpr float kBlindTurningSpeed = 2;
+constexpr float kBlindTurnedRoundCost = 5;
+
+void add_turned_round(PieceGraph& graph, float cost, Hypotheses& hypotheses, EnteredCopies& copies) {
+  if (hypotheses.empty()) return;
+  const map::Map& map = graph.map();
+  const map::Position at = graph.position_of(hypotheses.front().spot);
+  if (!map::opposite_of(map, at.segment).valid()) return;
+  const map::Position back = map::turned_round(map, at);
+  graph.grow_at(map.segment(back.segment).tail);
+  Hypothesis turned{graph.spot_at(back), hypotheses.front().belief, cost};
+  turned.belief.along_bias = -turned.belief.along_bias;
+  const auto rank = std::ranges::count_if(hypotheses, [&](const Hypothesis& one) { return one.cost <= cost; });
+  hypotheses.insert(hypotheses.begin() + rank, turned);
+  copies.insert(copies.begin() + rank, SegmentId{});
+}
+
 }  // namespace
 
 void TrailMemory::visit(auto& memory, auto& field) {
@@ -144,7 +166,7 @@ void TrailMemory::visit(auto& memory, auto& field) {
 }
 
 std::string TrailMemory::text() const {
-  if (unix_ms() <= 0 || unix_ms() >> 48 != 0) return {};
+  if (trace_.receiver().claimed_m() == 0 || unix_ms() >> 48 != 0) return {};
   MemoryWriter field;
   field.text.reserve(64 + 24 * places_.size());
   visit(*this, field);
@@ -187,8 +209,7 @@ std::optional<TrailMemory> TrailMemory::read(const map::Map& map, std::string_vi
     memory->beliefs_.push_back(factored.belief());
   }
   const Coordinate place = memory->place();
-  if (!field.is_at_end() || memory->unix_ms() == 0 || !Coordinate::in_range(place.lon(), place.lat()))
-    return std::nullopt;
+  if (!field.is_at_end() || !Coordinate::in_range(place.lon(), place.lat())) return std::nullopt;
   return memory;
 }
 
@@ -219,6 +240,11 @@ Trace TrailMemory::resume(PieceGraph& graph, Follower& follower, EnteredCopies& 
     trace.hypotheses_.push_back({graph.spot_at(one.position), beliefs_[rank], one.cost});
     copies.push_back(is_restricted_copy_of(map, one.position.segment, one.copy) ? one.copy : SegmentId{});
   }
+  const float last_m_s = trace.motion().reported_m_s();
+  if (last_m_s >= 0 && last_m_s < kTurningSpeed && !stands_)
+    add_turned_round(graph, kTurnedRoundCost, trace.hypotheses_, copies);
+  if (last_m_s < 0 && trace.motion().speed_m_s() < kBlindTurningSpeed)
+    add_turned_round(graph, kBlindTurnedRoundCost, trace.hypotheses_, copies);
   follower.resume(heading_before_, {});
   return trace;
 }

@@ -60,7 +60,10 @@ class Place(ClusterTest):
             self.assertEqual(self.call("Matrix", matrix | {"sources": hinted})["sourcePositions"], placements)
             routes = [{"route": {"points": [point, pickup], "profile": profile}} for point in points]
             results = self.call("Batch", {"calls": routes})["results"]
-            self.assertEqual([result["route"]["durationMs"] for result in results], times["durationsMs"])
+            # No road that a bicycle may take joins the metros.
+            self.assertLessEqual({result["error"]["code"] for result in results if "error" in result}, {"not_found"})
+            durations = [result["route"]["durationMs"] if "route" in result else -1 for result in results]
+            self.assertEqual(durations, times["durationsMs"])
 
     def test_every_call_lists_a_previous_hint_that_it_ignores(self):
         good, other = self.last_fixes()[:2]
@@ -90,8 +93,8 @@ class Place(ClusterTest):
             ({}, "points: has 0 points"),
             ({"points": [NOWHERE] * 10_001}, "from 1 to 10000"),
             ({"points": [{"lon": 0, "lat": 91}]}, "points[0]: lon"),
-            ({"points": self.middles, "profile": "boat"}, "boat"),
-            ({"points": self.middles, "profile": "taxi"}, "taxi"),
+            ({"points": self.middles, "profile": "boat"}, "is none of"),
+            ({"points": self.middles, "profile": "taxi"}, "one that the map has"),
             ({"points": [NOWHERE | {"profile": "car"}]}, "profile of its own"),
         ]:
             status, reply = post(self.url, "Place", body)
