@@ -130,7 +130,7 @@ constexpr float kTurningSpeed = 4;
 constexpr float kTurnedRoundCost = 3;
 // With no speeds it is not known when a car sets off, so one that seems slow is doubted at every fix, but less.
 constexpr float kBlindTurningSpeed = 2;
-constexpr float kBlindTurnedRoundCost = 5;
+constexpr float kBlindTurnedRoundCost = 7;
 
 void add_turned_round(PieceGraph& graph, float cost, Hypotheses& hypotheses, EnteredCopies& copies) {
   if (hypotheses.empty()) return;

@@ -258,8 +258,7 @@ struct Rivals {
 TEST(RandomPreviousHints, PlaceAsWellAsTrails) {
   using enum test::Gps::Gives;
   const char *const file = std::getenv("KESTREL_PLACE_MAP"), *const drives = std::getenv("KESTREL_PLACE_DRIVES");
-  const map::Map map =
-      file != nullptr ? map::Map::open(file) : test::make_map(test::grid_network(20, 20, 80));
+  const map::Map map = file != nullptr ? map::Map::open(file) : test::make_map(test::grid_network(20, 20, 80));
   const Places places{map};
   for (size_t trouble = 0; trouble < kTroubleNames.size(); ++trouble) {
     for (const auto& [name, error_m, gives] : {std::tuple{"4 m", 4, kHeading},
