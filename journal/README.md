@@ -18,6 +18,7 @@ untuned study that came before this code.
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |
 | [Roads and tags](roads-and-tags.md), [steady maps](steady-maps.md) | Access tags, islands, booths and shut gates; a checked map that no writer can change |
 | [Explaining traces](explaining-traces.md), [trails and restrictions](trails-and-restrictions.md), [Navigate](navigate.md) | Strays as states of the search; a place within a restriction; one filter, and a token that remembers |
+| [`Place`](place.md), [a platform's load](platform-load.md) | A hint that stands for a trail; matching calls as dispatch sends them |
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |

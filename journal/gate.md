@@ -105,3 +105,4 @@ Testers found these after the redesigns. The README has each that is still true.
 | [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | Impossible for a lone feed. Beside other senders, their common lead could show it, and **that is not built** |
 | [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | Fixed, as summaries now carry it. Only unit tests have tried that |
 | On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
+| With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | **Not examined.** It is an estimate's error, but was not compared with 0.10.0 |

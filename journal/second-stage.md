@@ -17,8 +17,8 @@ The figures are mostly single runs, on 32 cores at a load of 40 to 170. Few gain
 | [`Match` and `Navigate`](explaining-traces.md) | The design's faults leave at most 2% of real fares over 500 m off. Neither call takes more CPU on a drive | Eight far strays leave 4.7% of simulated fares off. Parked traces take three times the CPU. With three near strays at the start, only 38% of confident fares are right |
 | [Named callers](callers.md) | A modest caller lost nothing beside a flood in 20 of 21 direct runs | Through one HAProxy it lost nearly all. `BatchJob` keeps its three paces, and two checks still read an error's wording |
 | [Kubernetes](containers.md#rollouts-dns-and-tls) | Its three cases pass. The chart and both balancers have TLS | No real kubelet has run it, and it does not upgrade ingest nodes first |
-| The main job | MAINJOB |
-| The code | | CODELINES |
+| The main job | [`kestrel load --platform`](platform-load.md), and [`Place` with `previousHint`](place.md). In one process a fix costs 7 to 11 µs, for 23 to 39 with a trail | Distances, `via` and all speed work are not begun. No row of the main job's targets was measured, and the tool has not run above 4,000 calls a second |
+| The code | | `src` gained about 8,500 lines and lost 2,200 in this stage. The redesigns of sources and takeovers were to delete 1,800 more than they added |
 
 ## Three time-outs of the first stage
 
