@@ -30,10 +30,13 @@ constexpr double kPlatformSegments = 120e6;
 constexpr double kPlatformDrivers = 8e6;
 constexpr double kLeastPlatformDrivers = 1000;
 constexpr double kMostPlatformDrivers = 200e6;
+// They have about 100,000 fixes a second to place.
+constexpr double kDriversPerPlacingThread = 1e6;
 // Three tries in all.
 constexpr unsigned kPlatformRetries = 2;
 
-const std::map<std::string, sim::Placing> kPlacings{{"plain", sim::Placing::kPlain}, {"trails", sim::Placing::kTrails}};
+const std::map<std::string, sim::Placing> kPlacings{
+    {"plain", sim::Placing::kPlain}, {"trails", sim::Placing::kTrails}, {"hints", sim::Placing::kHints}};
 
 struct Options {
   std::vector<std::string> profiles;
@@ -131,11 +134,11 @@ sim::SessionOptions with_moves(sim::SessionOptions session, const sim::Places& p
   return session;
 }
 
-std::unique_ptr<sim::Service> connect(const Options& options, const sim::LoadOptions& settings) {
+std::unique_ptr<sim::Service> connect(const Options& options, unsigned threads) {
   client::Options cluster = options.cluster.for_client();
   cluster.json = options.send_json;
   cluster.query_deadline = from_seconds(options.deadline_ms / 1000);
-  cluster.threads = threads_for_singles(options, settings.rates) + settings.matching_threads + settings.bulk_threads;
+  cluster.threads = threads;
   if (options.osrm) return sim::connect_to_osrm(cluster);
   if (options.via == "library") return sim::connect_to_kestrel(cluster);
   if (options.via == "grpc" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
@@ -177,13 +180,17 @@ int run_load(const Options& given) {
   demand.set_fleet(fleet);
   if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
-  std::unique_ptr<sim::Service> service = connect(options, settings);
+  std::unique_ptr<sim::Service> service = connect(
+      options, threads_for_singles(options, settings.rates) + settings.matching_threads + settings.bulk_threads);
   std::optional<sim::Platform> platform;
   if (options.platform) {
     demand.add_venues(settings.seed);
     const sim::PlatformOptions fleet_options{options.drivers.value_or(0), fleet, kPlacings.at(options.placing),
                                              settings.seed};
-    settings.platform = &platform.emplace(map, demand, options.cluster.for_client(), fleet_options);
+    std::unique_ptr<sim::Service> placing;
+    if (fleet_options.placing == sim::Placing::kHints)
+      placing = connect(options, threads_for(fleet_options.drivers / kDriversPerPlacingThread));
+    settings.platform = &platform.emplace(map, demand, options.cluster.for_client(), fleet_options, std::move(placing));
   }
   sim::Load load{demand, std::move(service), settings};
   const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });
@@ -250,7 +257,8 @@ void add_platform_options(CLI::App& app, Options& options) {
   app.add_option("--drivers", options.drivers, "In its fleet; by default 8 M times the scale, and at least 1,000")
       ->check(between(100, kMostPlatformDrivers))
       ->needs(platform);
-  app.add_option("--placing", options.placing, "Its drivers are sent as lone fixes, or with a minute's trail")
+  app.add_option("--placing", options.placing,
+                 "Its drivers are sent as lone fixes, with a minute's trail, or with hints from Place")
       ->check(CLI::IsMember(kPlacings))
       ->capture_default_str()
       ->needs(platform);

@@ -70,6 +70,19 @@ class PlatformLoad(ClusterTest):
         self.assertGreater(sum(len(source.get("trail", [])) > 10 for source in calls[0]["request"]["sources"]), 25)
         self.assertTrue(all(call["answer"]["snapshot"]["withTrails"] for call in calls))
 
+    def test_each_fix_is_placed_once_and_then_sent_with_its_hint(self):
+        for via in ("library", "http", "grpc"):
+            with self.subTest(via=via):
+                summary, timings, calls = self.load("--placing", "hints", "--via", via, "--clients", 10)
+                self.assertGreater(timings["place"]["count"], 0)
+                # Two drivers in five are candidates.
+                platform = summary["platform"]
+                self.assertAlmostEqual(platform["placedPerSecond"] / platform["probesPerSecond"], 0.4, delta=0.1)
+                self.assertGreater(platform["hintedShare"], 0)
+                sources = [source for call in calls for source in call["request"]["sources"]]
+                self.assertEqual({source.get("profile") for source in sources if "hint" in source}, {None, "bicycle"})
+                self.assertFalse(any("trail" in source or "previousHint" in source for source in sources))
+
     def test_stock_clients_try_three_times(self):
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Unwell))
         server.tries = collections.Counter()

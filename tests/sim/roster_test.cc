@@ -6,9 +6,11 @@
 #include <set>
 #include <thread>
 
+#include "net/loop_thread.h"
 #include "sim/city.h"
 #include "tools/sim/demand.h"
 #include "tools/sim/fleet.h"
+#include "tools/sim/placer.h"
 
 namespace kestrel::sim {
 namespace {
@@ -67,7 +69,7 @@ struct Dispatch {
     std::vector<Upload> uploads;
     fleet.advance(now_ms += ms, uploads);
     for (const Upload& upload : uploads) {
-      roster.take(upload.truth.member, upload, city(), random);
+      roster.take(upload.truth.member, upload, city());
       std::vector<Upload>& own = fixes[upload.truth.member];
       if (!own.empty() && upload.truth.unix_ms <= own.back().truth.unix_ms) continue;
       if (!own.empty() && own.back().driver != upload.driver) own.clear();
@@ -168,9 +170,69 @@ TEST(Roster, CountsHowOftenEachFixIsUsed) {
 
   // With new fixes, the first call uses 50 of them and the second the same 50.
   dispatch.drive_for(20'000);
+  EXPECT_EQ(dispatch.roster.counts().replaced - dispatch.roster.counts().replaced_unused, places.size());
   for (int call = 0; call < 2; ++call) dispatch.roster.matching_call(city().metros().front().centre);
   EXPECT_EQ(dispatch.roster.counts().uses - before.uses, 100);
   EXPECT_EQ(dispatch.roster.counts().fixes_used - before.fixes_used, 50);
+}
+
+uint64_t free_driver_after(uint64_t id) {
+  for (++id;; ++id) {
+    if (duty_of(id, kNoon) == Duty::kFree && duty_of(id, kNoon + 20'000) == Duty::kFree) return id;
+  }
+}
+
+TEST(Roster, AHintGoesOnlyWithItsOwnFixButOutlastsItForTheNextPlacing) {
+  Roster roster{1, Profile::kCar, Placing::kHints};
+  const Coordinate centre = city().metros().front().centre;
+  const auto hint_sent_after = [&](uint64_t id, int64_t ms, std::string_view hint) {
+    roster.take(0, {id, {kNoon + ms, centre}, {kNoon + ms}}, city(), hint);
+    return roster.matching_call(centre).sources().at(0).hint();
+  };
+  const uint64_t id = free_driver_after(0);
+  EXPECT_EQ(hint_sent_after(id, 4000, "one~memory"), "one");
+  EXPECT_EQ(hint_sent_after(id, 0, "late~memory"), "one");
+  EXPECT_EQ(hint_sent_after(id, 8000, ""), "");
+  EXPECT_EQ(roster.latest_hint(0, id), "one~memory");
+
+  const uint64_t next = free_driver_after(id);
+  EXPECT_EQ(roster.latest_hint(0, next), "");
+  EXPECT_EQ(hint_sent_after(next, 12'000, ""), "");
+  EXPECT_EQ(roster.latest_hint(0, next), "");
+}
+
+// Gives each point a hint that is its previous hint and one more letter.
+class LengtheningService final : public Service {
+ public:
+  unsigned threads() const override { return 1; }
+  net::Loop& loop(unsigned /*thread*/) override { return thread_.loop(); }
+  void call(unsigned /*thread*/, v1::MatrixRequest /*request*/, Done<v1::MatrixResponse> /*done*/) override {}
+  void call(unsigned /*thread*/, v1::RouteRequest /*request*/, Done<v1::RouteResponse> /*done*/) override {}
+  void call(unsigned /*thread*/, v1::BatchRequest /*request*/, Done<v1::BatchResponse> /*done*/) override {}
+  SnapshotId snapshot(unsigned /*thread*/) const override { return 1; }
+  void place(unsigned /*thread*/, v1::PlaceRequest request, Done<v1::PlaceResponse> done) override {
+    v1::PlaceResponse response;
+    for (const v1::Point& point : request.points()) response.add_placements()->set_hint(point.previous_hint() + "x");
+    done(response);
+  }
+
+ private:
+  net::LoopThread thread_{"place"};
+};
+
+TEST(Placer, PlacesEachFixOnceWithTheHintOfTheOneBefore) {
+  Roster roster{1, Profile::kCar, Placing::kHints};
+  Placer placer{roster, std::make_unique<LengtheningService>()};
+  const uint64_t id = free_driver_after(0);
+  for (const int64_t ms : {0, 4000, 4000, 8000, 0}) {
+    const Placer::Fix fix{0, {id, {kNoon + ms, city().metros().front().centre}, {kNoon + ms}}};
+    placer.add({&fix, 1}, city());
+    std::this_thread::sleep_for(101ms);
+    placer.add({}, city());
+    placer.wait_for_replies();
+  }
+  EXPECT_EQ(roster.latest_hint(0, id), "xxx");
+  EXPECT_EQ(placer.meter().summary(1s).items_per_second(), 3);
 }
 
 TEST(Roster, MakesCallsWhileAnotherThreadTakesFixes) {
@@ -185,7 +247,7 @@ TEST(Roster, MakesCallsWhileAnotherThreadTakesFixes) {
   for (int calls = 0; calls < 100 || !done; ++calls) dispatch.roster.matching_call(dispatch.demand.pickup(random));
   const Roster::Counts counts = dispatch.roster.counts();
   EXPECT_GT(counts.uses, 45 * counts.calls);
-  EXPECT_LE(counts.fixes_used, counts.fixes);
+  EXPECT_LE(counts.fixes_used, counts.uses);
 }
 
 TEST(Demand, VenuesMakeAFewPlacesFarBusier) {

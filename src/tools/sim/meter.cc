@@ -190,6 +190,10 @@ std::string to_text(const pb::Report& report, std::string_view items) {
         platform.probes_per_second(), 100 * platform.used_share(), platform.uses_per_fix(), platform.drivers_per_call(),
         100 * platform.finishing_share());
   }
+  if (report.platform().has_placed_per_second()) {
+    text += fmt::format("  {:.0f} fixes/s were placed, and {:.0f}% of the drivers in calls had a hint\n",
+                        report.platform().placed_per_second(), 100 * report.platform().hinted_share());
+  }
   if (report.went_back() > 0) {
     text += fmt::format("  {:.0f} answers had an older snapshot than their client had seen\n", report.went_back());
   }

@@ -94,6 +94,9 @@ class OrdinaryService final : public Service {
   void call(unsigned thread, v1::BatchRequest request, Done<v1::BatchResponse> done) override {
     call(threads_[thread], client::kBatch, request, std::move(done));
   }
+  void place(unsigned thread, v1::PlaceRequest request, Done<v1::PlaceResponse> done) override {
+    call(threads_[thread], client::kPlace, request, std::move(done));
+  }
   SnapshotId snapshot(unsigned thread) const override { return threads_[thread].newest; }
   void count_in(Meter& meter) override { meter_ = &meter; }
 

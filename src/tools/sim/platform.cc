@@ -8,6 +8,8 @@ namespace kestrel::sim {
 namespace {
 
 constexpr int kPickupTries = 16;
+// A fix costs about 1.6 µs with the roster, so such a thread is busy for under half of the time.
+constexpr uint64_t kDriversPerFleetThread = 1'000'000;
 
 double ratio(uint64_t part, uint64_t whole) { return whole == 0 ? 0 : static_cast<double>(part) / whole; }
 
@@ -15,33 +17,57 @@ void write_use(const Roster::Counts& from, const Roster::Counts& to, pb::Platfor
   const uint64_t uses = to.uses - from.uses;
   const uint64_t fixes_used = to.fixes_used - from.fixes_used;
   report.set_uses_per_fix(ratio(uses, fixes_used));
-  report.set_used_share(ratio(fixes_used, to.fixes - from.fixes));
+  report.set_used_share(1 - ratio(to.replaced_unused - from.replaced_unused, to.replaced - from.replaced));
   report.set_drivers_per_call(ratio(uses, to.calls - from.calls));
   report.set_finishing_share(ratio(to.finishing_uses - from.finishing_uses, uses));
+  report.set_hinted_share(ratio(to.hinted_uses - from.hinted_uses, uses));
+}
+
+// Adds another meter's timings for the same time, with their names after `prefix`. Returns its items a second.
+double add_timings(Meter& meter, std::string_view prefix, pb::Report& report) {
+  const pb::Report own = report.summary() ? meter.summary(from_seconds(report.second())) : meter.close_window();
+  report.set_tool_is_limit(report.tool_is_limit() || own.tool_is_limit());
+  for (const pb::Timing& timing : own.timings()) {
+    pb::Timing& added = *report.add_timings() = timing;
+    if (timing.name() != prefix) added.set_name(fmt::format("{} {}", prefix, timing.name()));
+  }
+  return own.items_per_second();
 }
 
 }  // namespace
 
 Platform::Platform(const map::Map& map, const Demand& demand, const client::Options& cluster,
-                   const PlatformOptions& options)
+                   const PlatformOptions& options, std::unique_ptr<Service> placing_service)
     : demand_(demand), roster_(options.drivers, options.profiles.front(), options.placing) {
+  if (placing_service) placer_ = std::make_unique<Placer>(roster_, std::move(placing_service));
   const uint64_t kinds = options.profiles.size();
   for (uint64_t kind = 0; kind < kinds; ++kind) {
     Vehicles& vehicles = vehicles_.emplace_back(map.of(options.profiles[kind]), options.seed + kind);
     const uint64_t first = options.drivers * kind / kinds;
     PopulationOptions population{.drivers = options.drivers * (kind + 1) / kinds - first};
+    population.threads = static_cast<unsigned>(1 + population.drivers / kDriversPerFleetThread);
     population.lead_in_ms =
         FleetOptions{}.fix_interval_ms + (options.placing == Placing::kTrails ? Roster::kTrailMs : 0);
-    population.listener = [this, first, &places = vehicles.places](const Fleet& fleet,
-                                                                   std::span<const Upload> uploads) {
-      for (const Upload& upload : uploads) {
-        Random random{upload.driver, static_cast<uint64_t>(upload.truth.unix_ms)};
-        roster_.take(static_cast<uint32_t>(first + fleet.number_of(upload.truth.member)), upload, places, random);
-      }
-    };
+    population.listener = std::bind_front(&Platform::hear, this, first, std::cref(vehicles.places));
     vehicles.simulation.emplace(vehicles.world, cluster, population);
   }
   at_start_ = at_window_start_ = roster_.counts();
+  if (placer_) placer_->meter().start();
+  has_started_ = true;
+}
+
+void Platform::hear(uint64_t first_number, const Places& places, const Fleet& fleet, std::span<const Upload> uploads) {
+  const bool is_placing = placer_ && has_started_;
+  std::vector<Placer::Fix> to_place;
+  for (const Upload& upload : uploads) {
+    const auto number = static_cast<uint32_t>(first_number + fleet.number_of(upload.truth.member));
+    if (is_placing && duty_of(upload.driver, upload.truth.unix_ms) != Duty::kBusy) {
+      to_place.push_back({number, upload});
+    } else {
+      roster_.take(number, upload, places);
+    }
+  }
+  if (is_placing) placer_->add(to_place, places);
 }
 
 std::vector<std::vector<Coordinate>> Platform::round(size_t pickups, Random& random) const {
@@ -68,20 +94,16 @@ void Platform::add_to(pb::Report& report) {
   const Roster::Counts now = roster_.counts();
   write_use(report.summary() ? at_start_ : at_window_start_, now, platform);
   at_window_start_ = now;
+  if (placer_) platform.set_placed_per_second(add_timings(placer_->meter(), "place", report));
   for (Vehicles& vehicles : vehicles_) {
-    Meter& meter = vehicles.simulation->meter();
-    const pb::Report probes = report.summary() ? meter.summary(from_seconds(report.second())) : meter.close_window();
-    platform.set_probes_per_second(platform.probes_per_second() + probes.items_per_second());
-    report.set_tool_is_limit(report.tool_is_limit() || probes.tool_is_limit());
-    for (const pb::Timing& timing : probes.timings()) {
-      pb::Timing& added = *report.add_timings() = timing;
-      added.set_name(fmt::format("{} {}", name_of(vehicles.places.map().profile()), timing.name()));
-    }
+    const double probes = add_timings(vehicles.simulation->meter(), name_of(vehicles.places.map().profile()), report);
+    platform.set_probes_per_second(platform.probes_per_second() + probes);
   }
 }
 
 void Platform::finish(const std::function<bool()>& give_up) {
   for (Vehicles& vehicles : vehicles_) vehicles.simulation->stop_drivers();
+  if (placer_) placer_->wait_for_replies();
   for (Vehicles& vehicles : vehicles_) vehicles.simulation->finish(give_up);
 }
 

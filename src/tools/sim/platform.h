@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tools/sim/demand.h"
-#include "tools/sim/roster.h"
+#include "tools/sim/placer.h"
 #include "tools/sim/simulation.h"
 
 namespace kestrel::sim {
@@ -22,7 +22,12 @@ struct PlatformOptions {
 class Platform {
  public:
   // Returns once every driver has a fix, and a trail if calls send those. The fleet drives and pushes from then on.
-  Platform(const map::Map& map, const Demand& demand, const client::Options& cluster, const PlatformOptions& options);
+  // Placing by hints needs a `placing_service`, and gives each driver its first hint with its next fix.
+  Platform(const map::Map& map, const Demand& demand, const client::Options& cluster, const PlatformOptions& options,
+           std::unique_ptr<Service> placing_service);
+  ~Platform() {
+    finish([] { return true; });
+  }
 
   Coordinate pickup(Random& random) const { return demand_.pickup(random); }
   // The pickups of one round of matching, in a list for each city that has any.
@@ -30,7 +35,8 @@ class Platform {
   // A pickup that has no driver within reach is replaced by another.
   v1::MatrixRequest matching_call(Coordinate pickup, Random& random);
 
-  // Adds the probes' timings and the use of fixes to the report of a window, or to the summary. For one thread.
+  // Adds the timings of probes and of `Place`, and the use of fixes to the report of a window, or to the summary. For
+  // one thread.
   void add_to(pb::Report& report);
   // As Simulation::finish.
   void finish(const std::function<bool()>& give_up);
@@ -45,10 +51,15 @@ class Platform {
     std::optional<Simulation> simulation;
   };
 
+  void hear(uint64_t first_number, const Places& places, const Fleet& fleet, std::span<const Upload> uploads);
+
   const Demand& demand_;
   Roster roster_;
   Roster::Counts at_start_;
   Roster::Counts at_window_start_;
+  std::unique_ptr<Placer> placer_;
+  // The fixes from before the start come all at once, so they are not placed.
+  std::atomic<bool> has_started_ = false;
   // Last, so that their threads end before the roster.
   std::deque<Vehicles> vehicles_;
 };

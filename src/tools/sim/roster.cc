@@ -1,6 +1,7 @@
 #include "tools/sim/roster.h"
 
 #include "base/prefetch.h"
+#include "map/placing/hints.h"
 #include "tools/sim/points.h"
 
 namespace kestrel::sim {
@@ -29,15 +30,18 @@ Duty duty_of(uint64_t driver, int64_t unix_ms) {
 Roster::Roster(size_t drivers, Profile profile, Placing placing)
     : profile_(profile), placing_(placing), drivers_(drivers), candidates_(drivers) {}
 
-void Roster::take(uint32_t number, const Upload& upload, const Places& places, Random& random) {
+void Roster::take(uint32_t number, const Upload& upload, const Places& places, std::string_view hint) {
   Driver& driver = drivers_[number];
   const std::lock_guard lock{driver.mutex};
   if (upload.truth.unix_ms <= driver.fixed_ms) return;
   const bool was_listed = driver.duty != Duty::kBusy;
   const Coordinate was_at = driver.listed_at();
+  if (was_listed) ++replaced_;
+  if (was_listed && !driver.fix_was_used) ++replaced_unused_;
 
   Duty duty = duty_of(upload.driver, upload.truth.unix_ms);
   if (duty == Duty::kFinishing && (driver.duty != Duty::kFinishing || driver.id != upload.driver)) {
+    Random random{upload.driver, static_cast<uint64_t>(upload.truth.unix_ms)};
     const std::optional<Coordinate> drop_off = draw_drop_off(places, upload.reading.place, random);
     driver.drop_off = drop_off.value_or(Coordinate{});
     if (!drop_off) duty = Duty::kBusy;
@@ -47,7 +51,10 @@ void Roster::take(uint32_t number, const Upload& upload, const Places& places, R
     extend_trail(driver, upload);
   } else {
     driver.trail = std::vector<Reading>{};
+    std::string{}.swap(driver.hint);
   }
+  driver.fix_is_placed = !hint.empty();
+  if (driver.fix_is_placed) driver.hint = hint;
   driver.duty = duty;
   driver.profile = places.map().profile();
   driver.fix_was_used = false;
@@ -58,7 +65,16 @@ void Roster::take(uint32_t number, const Upload& upload, const Places& places, R
   if (was_listed && is_listed) candidates_.move(number, was_at, driver.listed_at());
   if (was_listed && !is_listed) candidates_.remove(number, was_at);
   if (!was_listed && is_listed) candidates_.add(number, driver.listed_at());
-  if (is_listed) fixes_.fetch_add(1, std::memory_order_relaxed);
+}
+
+bool Roster::is_news(uint32_t number, const Upload& upload) {
+  const std::lock_guard lock{drivers_[number].mutex};
+  return upload.truth.unix_ms > drivers_[number].fixed_ms;
+}
+
+std::string Roster::latest_hint(uint32_t number, uint64_t id) {
+  const std::lock_guard lock{drivers_[number].mutex};
+  return drivers_[number].id == id ? drivers_[number].hint : std::string{};
 }
 
 void Roster::extend_trail(Driver& driver, const Upload& upload) const {
@@ -71,9 +87,11 @@ void Roster::write_source(const Driver& driver, v1::Point& source) const {
   if (driver.profile != profile_) source.set_profile(std::string{name_of(driver.profile)});
   // This is the only place that says how a driver who is finishing is timed.
   if (driver.duty == Duty::kFinishing) return write_pin(driver.drop_off, source);
-  if (placing_ == Placing::kPlain) {
+  if (placing_ != Placing::kTrails) {
     write_pin(driver.fix.place, source);
     if (driver.fix.heading) source.set_heading(*driver.fix.heading);
+    // The rest of a hint serves only to place the next fix.
+    if (driver.fix_is_placed) source.mutable_hint()->assign(driver.hint, 0, driver.hint.find(map::kBeforeMemory));
     return;
   }
   write_reading(driver.fix, source);
@@ -105,6 +123,7 @@ v1::MatrixRequest Roster::matching_call(Coordinate pickup) {
   uses_ += request.sources_size();
   fixes_used_ += first_uses;
   finishing_uses_ += finishing;
+  hinted_uses_ += std::ranges::count_if(request.sources(), [](const v1::Point& one) { return !one.hint().empty(); });
   return request;
 }
 

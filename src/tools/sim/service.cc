@@ -20,6 +20,9 @@ class KestrelService final : public Service {
   void call(unsigned /*thread*/, v1::BatchRequest request, Done<v1::BatchResponse> done) override {
     client_.batch(std::move(request), std::move(done));
   }
+  void place(unsigned /*thread*/, v1::PlaceRequest request, Done<v1::PlaceResponse> done) override {
+    client_.place(std::move(request), std::move(done));
+  }
   SnapshotId snapshot(unsigned /*thread*/) const override { return client_.floor(); }
 
  private:

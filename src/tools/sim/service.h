@@ -22,6 +22,9 @@ class Service {
   virtual void call(unsigned thread, v1::MatrixRequest request, Done<v1::MatrixResponse> done) = 0;
   virtual void call(unsigned thread, v1::RouteRequest request, Done<v1::RouteResponse> done) = 0;
   virtual void call(unsigned thread, v1::BatchRequest request, Done<v1::BatchResponse> done) = 0;
+  virtual void place(unsigned /*thread*/, v1::PlaceRequest /*request*/, Done<v1::PlaceResponse> done) {
+    done(error(Code::kUnimplemented, "this service has no Place"));
+  }
   // The newest snapshot seen, where the service has snapshots. Only on that thread.
   virtual SnapshotId snapshot(unsigned thread) const = 0;
   // Before the first call: where to count answers whose snapshot went back, if the service lets that happen.
