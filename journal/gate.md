@@ -106,3 +106,4 @@ Testers found these after the redesigns. The README has each that is still true.
 | [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | Fixed, as summaries now carry it. Only unit tests have tried that |
 | On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
 | With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | **Not examined.** It is an estimate's error, but was not compared with 0.10.0 |
+| After a phone's clock is put back, `previousHint` places by lone fixes for as long | **Open.** It is new with that field; [the cause and a fix](place.md#what-a-tester-found) |

@@ -53,3 +53,11 @@ The hint is worse in two cells of 25, both with speeds and no headings. On Malta
 restriction and hints 323. The times are of a whole `Place` of one point in process, with its messages and its hint, on a busy shared machine. A lone point takes 4 µs that way.
 
 By this measure a lone fix with a good heading is wrong less often than a trail (0.5% in the first cell), and no more often than a hint. The walks turn round at dead ends far more often than cars do, which may be why.
+
+## What a tester found
+
+A tester (a model) followed drivers on a real cluster with Porto's map. Of 480 placings of cars, 8 were off the true route by hints, 8 by trails and 128 by lone fixes. Hints gave their points' times on every node,
+with each profile, a departure and closures, and after a restart, a map switch and an upgrade. About 7,000 damaged hints a run were all listed and ignored.
+
+One gap is open. A fix that is older than the memory is taken for a late one, and leaves the memory as it is. So after one fix that is stamped 60 s ahead, or a clock that is put back 60 s, every fix is placed alone until
+its time has caught up: 82 and 79 of 480 were off the route, against 8 and 9 by trail. A second late fix in a row should begin a new memory. That needs a flag of its own in the hint, as a late fix and a wild one in a row must not.

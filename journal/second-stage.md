@@ -46,7 +46,7 @@ The earlier failure of `balancers_test`, in which a load tool fell 1.3 s behind,
 
 ## Next
 
-1. The matching call, by the platform's load: hints that are cheap to trust, distances, `via`, and budgets of instructions for each.
+1. The bold rows at the end of [the gate](gate.md#what-is-not-clean), which come before speed work. Then the matching call, by the platform's load: hints that are cheap to trust, distances, `via`, and budgets of instructions for each.
 2. Snapshots, and votes that outlast a restart.
 3. Judge a slow calendar by the senders' common lead. A second sum for each hour of the week.
 4. Shares and overload through HAProxy. A switch for followers, and a move that waits for its copy.
