@@ -36,6 +36,8 @@ The earlier failure of `balancers_test`, in which a load tool fell 1.3 s behind,
 | `bench.counts`: a probe took 6.4% more instructions and 8% more cache misses | Summaries carry each driver's track now. Part was won back, and the budget is unchanged, but a probe is about 4.7% over it where 5% is allowed |
 | `SourcesOnSeeds`, seed 6 | A road that ended in a vendor's place kept dead probes' speed. A tester had just found and mended that |
 | `init_beside_last_release_test` | A new cluster's first snapshot waits for nobody, so an old query node that was heard 0.8 s late was shut out, and no node could serve the list that the test asked for. The test now starts a new query node for that list, after its main check |
+| `Followers.HaveTheStateOfAnOwnerThatIsKilledAtAnyStep`, seed 1 | The follower was two steps behind, and had not diverged. The test halted all of the owner's workers just after a step with a parcel, and so also the one that packs the parcel. It now leaves that one running. The seeds and the comparison are unchanged |
+| `kept_members` | A zone's new list of squares follows from the map, and was not yet listed as such |
 
 ## Tests that check less than before
 

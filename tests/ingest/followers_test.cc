@@ -67,15 +67,17 @@ class Followers : public testing::TestWithParam<uint64_t> {
   }
 
   // The owner's workers halt wherever they are, so that its state can be read as it will be when it is killed.
+  // Those that pack the steps which it has already taken go on, or the follower could not be at the same step.
   void halt_and_compare(Machine& owner) {
     cluster_.jobs[&owner].delay = 1h;
+    cluster_.jobs[&owner].starting_delay = -1h;
     world_.run_for(1500ms);
     for (const uint32_t region : regions_of(owner)) {
       const std::shared_ptr<Tracker> following = tracker_on(other_than(owner), region);
       ASSERT_NE(following, nullptr) << "region " << region;
       EXPECT_TRUE(have_same_state(*tracker_on(owner, region), *following)) << "region " << region;
     }
-    cluster_.jobs[&owner].delay = 0s;
+    cluster_.jobs[&owner].delay = cluster_.jobs[&owner].starting_delay = 0s;
   }
 
   void expect_all_to_be_copied_to(Machine& heir, const std::vector<uint32_t>& regions) {

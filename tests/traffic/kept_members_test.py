@@ -26,7 +26,7 @@ DERIVED = {
     "Places": "counter_ map_ region_",
     "SparseArray": "room_",
     "Tunnels": "has_very_long_one_ mouths_",
-    "Zone": "end_segment first_segment patch squares",
+    "Zone": "end_segment first_segment patch squares touched_squares",
     "Zones": "patch_at_ starts_",
 }
 # These hold nothing between two steps of a tracker.
