@@ -2,8 +2,10 @@
 #include <tbb/global_control.h>
 #include <valgrind/callgrind.h>
 
+#include <numeric>
 #include <thread>
 
+#include "bench/followed_fleet.h"
 #include "bench/workload.h"
 #include "cli/command.h"
 #include "net/asio/asio_loop.h"
@@ -112,13 +114,40 @@ void count_calls(std::string_view name, size_t calls, query::Engine& engine, con
   });
 }
 
+// Calls about drivers who are followed. Each driver is in one call of each kind.
+void count_fleet_calls(query::Engine& engine, const overlay::Costs& costs, const sim::Places& places) {
+  using enum FollowedFleet::Sends;
+  constexpr size_t kCalls = 60, kTrailCalls = 10, kPlaceCalls = 20, kLastFix = FollowedFleet::kFixes - 1;
+  FollowedFleet fleet{costs, places, 2 * kCalls, 8, test::Gps::Gives::kHeading, kSeed};
+  fleet.place(kLastFix - 4, kLastFix);
+  size_t pickup = 0;
+  count_calls<v1::PlaceResponse>("place_50", kPlaceCalls, engine, [&] {
+    std::array<size_t, FollowedFleet::kCallDrivers> drivers;
+    std::iota(drivers.begin(), drivers.end(), pickup++ * drivers.size());
+    return fleet.place_call(drivers, kLastFix);
+  });
+  fleet.place(kLastFix, kLastFix + 1);
+  for (const auto& [name, calls, sends, with_distances] : {std::tuple{"hints", kCalls, kHints, false},
+                                                           {"distances", kCalls, kPoints, true},
+                                                           {"hints_distances", kCalls, kHints, true},
+                                                           {"trails", kTrailCalls, kTrails, false}}) {
+    pickup = 0;
+    count_calls<v1::MatrixResponse>(name, calls, engine, [&, sends = sends, with_distances = with_distances] {
+      v1::MatrixRequest call = fleet.matching_call(pickup++, sends);
+      call.set_with_distances(with_distances);
+      return call;
+    });
+  }
+}
+
 int run(const Options& options) {
   const tbb::global_control one_thread{tbb::global_control::max_allowed_parallelism, 1};
   const map::Map map = map::Map::open(options.map);
   count_probes(map);
 
   query::Shelf shelf;
-  shelf.put(stage(map));
+  const query::StagedPtr staged = stage(map);
+  shelf.put(staged);
   shelf.set_in_service(1);
   const sim::Places places{map};
   const sim::Demand demand{places};
@@ -131,6 +160,7 @@ int run(const Options& options) {
     count_calls<v1::MatrixResponse>("matching", 200, engine, [&] { return demand.matching(random); });
     count_calls<v1::MatrixResponse>("trip", 1500, engine, [&] { return demand.travel_time(random); });
     count_calls<v1::RouteResponse>("route", 1000, engine, [&] { return demand.route(random); });
+    count_fleet_calls(engine, staged->costs, places);
     loop.close();
   }}.join();
   return cli::kExitOk;
