@@ -1,5 +1,7 @@
 #include "tools/sim/load.h"
 
+#include <thread>
+
 #include "cli/arguments.h"
 #include "cli/tool_options.h"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
   hot [LON,LAT] [metro=N] [share=0.3]   Set the hot spot's share, and move it to a place or to the Nth largest metro
   rate [times=1]                        Multiply the rates that the run started with
+  jam [LON,LAT]                         With --platform: jam a road for five minutes, and time its way into answers
 Exits with 1 if any call failed.)";
 
 constexpr double kCallsPerThread = 30'000;
@@ -37,6 +40,8 @@ constexpr unsigned kPlatformRetries = 2;
 
 const std::map<std::string, sim::Placing> kPlacings{
     {"plain", sim::Placing::kPlain}, {"trails", sim::Placing::kTrails}, {"hints", sim::Placing::kHints}};
+const std::map<std::string, sim::Protocol> kProtocols{
+    {"http", sim::Protocol::kHttp}, {"grpc", sim::Protocol::kGrpc}, {"mixed", sim::Protocol::kMixed}};
 
 struct Options {
   std::vector<std::string> profiles;
@@ -50,6 +55,11 @@ struct Options {
   std::optional<uint64_t> drivers;
   std::string placing = "plain";
   std::optional<double> rounds;
+  uint32_t shard = 0;
+  uint32_t shards = 1;
+  std::string only;
+  double start_unix_s = 0;
+  std::filesystem::path phases;
   std::optional<unsigned> retries;
   bool hints = false;
   std::optional<double> matching;
@@ -93,11 +103,25 @@ sim::Rates rates_of(const Options& options) {
   rates.matching = options.matching.value_or(rates.matching);
   rates.travel_times = options.travel_times.value_or(rates.travel_times);
   rates.routes = options.routes.value_or(rates.routes);
+  const sim::Rates others = rates.times(options.only == "matching" ? 0 : 1.0 / options.shards);
+  const sim::Rates matching = rates.times(options.only == "others" ? 0 : 1);
+  rates = others;
+  rates.matching = matching.matching;
+  rates.burst_matching = matching.burst_matching;
   const bool has_ticks = options.load.dispatch || rates.burst_matching > 0;
   if (rates.singles() < 0.01 && (!has_ticks || options.load.in_flight > 0 || rates.singles() > 0)) {
     fail(Code::kInvalidArgument, "the rates come to {} calls a second; raise --scale or a stream's rate",
          rates.singles());
   }
+  return rates;
+}
+
+// The most that one shard sends. That with the hot spot and the busiest venue has about a third of the others' pickups.
+sim::Rates busiest_rates(const Options& options) {
+  sim::Rates rates = rates_of(options);
+  const double share = (1 + 2.0 / options.shards) / 3;
+  rates.matching *= share;
+  rates.burst_matching *= share;
   return rates;
 }
 
@@ -115,7 +139,9 @@ unsigned threads_for_matching(const Options& options, const sim::Rates& rates) {
 
 sim::LoadOptions settings_of(const Options& options) {
   sim::LoadOptions settings = options.load;
-  const sim::Rates& rates = settings.rates = rates_of(options);
+  settings.rates = rates_of(options);
+  settings.seed += uint64_t{options.shard} << 32;
+  const sim::Rates rates = busiest_rates(options);
   const double busy =
       std::max({rates.burst_matching / kBurstCallsPerThread, rates.batched_trips / kBatchedTripsPerThread,
                 rates.matrix_pairs / kMatrixPairsPerThread, settings.dispatch ? 1.0 : 0.0});
@@ -141,13 +167,18 @@ std::unique_ptr<sim::Service> connect(const Options& options, unsigned threads) 
   cluster.threads = threads;
   if (options.osrm) return sim::connect_to_osrm(cluster);
   if (options.via == "library") return sim::connect_to_kestrel(cluster);
-  if (options.via == "grpc" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
+  if (options.via != "http" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
   sim::OrdinaryClients clients = options.clients;
-  clients.protocol = options.via == "grpc" ? sim::Protocol::kGrpc : sim::Protocol::kHttp;
+  clients.protocol = kProtocols.at(options.via);
   return sim::connect_ordinary_clients(cluster, clients);
 }
 
-Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& demand, sim::Load& load) {
+Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& demand, sim::Load& load,
+              sim::Platform* platform) {
+  if (order.verb == "jam") {
+    if (platform == nullptr) return error(Code::kInvalidArgument, "a jam needs the fleet of --platform");
+    return platform->jam({.near = order.place}).map([](size_t /*number*/) {});
+  }
   if (order.verb == "rate") {
     load.set_factor(order.number("times"));
     return {};
@@ -162,8 +193,12 @@ Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& d
 
 int run_load(const Options& given) {
   // What an order leaves out stays as it is.
-  const sim::Grammar grammar{{"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}},
-                             {"rate", {{"times", 1, 0.01, 100}}}};
+  const sim::Grammar grammar{
+      {"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}}, {"rate", {{"times", 1, 0.01, 100}}}, {"jam", {}}};
+  if (given.shard >= given.shards)
+    fail(Code::kInvalidArgument, "--shard {} must be below --shards {}", given.shard, given.shards);
+  if (!given.phases.empty() && given.via == "library")
+    fail(Code::kInvalidArgument, "--phases needs stock clients; give --via");
   const map::Map map = map::Map::open(given.map);
   const Options options = with_defaults(given, map);
   sim::LoadOptions settings = settings_of(options);
@@ -175,25 +210,31 @@ int run_load(const Options& given) {
                        "travel times"};
   std::optional<sim::RecordWriter> record;
   if (!options.record.empty()) settings.record = &record.emplace(options.record);
+  std::optional<sim::PhaseLog> phases;
+  if (!options.phases.empty()) settings.phases = &phases.emplace(options.phases);
   sim::Demand demand{places};
   demand.set_hot_share(options.hot_share);
   demand.set_fleet(fleet);
   if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
-  std::unique_ptr<sim::Service> service = connect(
-      options, threads_for_singles(options, settings.rates) + settings.matching_threads + settings.bulk_threads);
+  std::unique_ptr<sim::Service> service = connect(options, threads_for_singles(options, busiest_rates(options)) +
+                                                               settings.matching_threads + settings.bulk_threads);
   std::optional<sim::Platform> platform;
-  if (options.platform) {
-    demand.add_venues(settings.seed);
-    const sim::PlatformOptions fleet_options{options.drivers.value_or(0), fleet, kPlacings.at(options.placing),
-                                             settings.seed};
+  if (options.platform && options.only != "others") {
+    demand.add_venues(options.load.seed);
+    const sim::PlatformOptions fleet_options{options.drivers.value_or(0), fleet,         kPlacings.at(options.placing),
+                                             options.load.seed,           options.shard, options.shards};
     std::unique_ptr<sim::Service> placing;
     if (fleet_options.placing == sim::Placing::kHints)
-      placing = connect(options, threads_for(fleet_options.drivers / kDriversPerPlacingThread));
+      placing = connect(options, threads_for(fleet_options.drivers / kDriversPerPlacingThread / options.shards));
     settings.platform = &platform.emplace(map, demand, options.cluster.for_client(), fleet_options, std::move(placing));
   }
+  while (unix_now_ms() < options.start_unix_s * 1000 && !session.interrupted()) std::this_thread::sleep_for(5ms);
+  // What the fleet did before the start belongs in no window.
+  if (sim::pb::Report unused; platform) platform->add_to(unused);
   sim::Load load{demand, std::move(service), settings};
-  const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });
+  const Duration ran = session.run(
+      load.meter(), [&](const auto& order) { return obey(order, places, demand, load, settings.platform); });
   load.finish();
   if (platform) platform->finish([&] { return session.interrupted(); });
   const sim::pb::Report summary = load.meter().summary(ran);
@@ -265,12 +306,22 @@ void add_platform_options(CLI::App& app, Options& options) {
   app.add_option("--rounds", options.rounds, "Matching calls a second in its rounds, whatever the scale")
       ->check(between(0, kMostCallsPerSecond))
       ->needs(platform);
+  app.add_option("--shards", options.shards, "Processes that share its drivers and calls, each in a strip of the map")
+      ->check(between(1, 1000))
+      ->needs(platform)
+      ->excludes("--saturate", "--batch");
+  app.add_option("--shard", options.shard, "Which of them this is, from 0")->needs(platform);
+  app.add_option("--only", options.only, "Send only its fleet's probes and matching calls, or only its other calls")
+      ->check(CLI::IsMember({"matching", "others"}))
+      ->needs(platform);
 }
 
 CLI::Option* add_client_options(CLI::App& app, Options& options) {
   CLI::Option* via =
-      app.add_option("--via", options.via, "The C++ library, or stock clients that each keep to one --url")
-          ->check(CLI::IsMember({"library", "http", "grpc"}))
+      app.add_option(
+             "--via", options.via,
+             "The C++ library, or stock clients that each keep to one --url. With mixed, half speak each protocol")
+          ->check(CLI::IsMember({"library", "http", "grpc", "mixed"}))
           ->capture_default_str();
   app.add_option("--clients", options.clients.count, "How many stock clients")
       ->check(between(1, 100'000))
@@ -287,6 +338,14 @@ CLI::Option* add_client_options(CLI::App& app, Options& options) {
          "How often a stock client sends a refused or unavailable call again. By default 0, or 2 with --platform")
       ->check(between(0, 10))
       ->needs(via);
+  // Lets stock clients outlive a node, as they would behind a balancer. Off, as it hides which node failed. Turn it on
+  // to fail nodes with no real balancer. See journal/platform-load.md.
+  app.add_flag("--balanced", options.clients.balanced,
+               "Stock clients avoid URLs that are not ready, and retry at any other after 80 ms")
+      ->needs(via);
+  // Shows where the time of a call goes. Off, as it writes a file. Turn it on to find out why calls are slow. See
+  // journal/where-the-time-goes.md.
+  app.add_option("--phases", options.phases, "Write the phases of some of the stock clients' calls to this CSV file");
   return via;
 }
 
@@ -306,6 +365,8 @@ void add_options(CLI::App& app, Options& options) {
   add_platform_options(app, options);
   CLI::Option* via = add_client_options(app, options);
   add_session_options(app, options.session);
+  app.add_option("--start", options.start_unix_s,
+                 "The Unix time of the first call. A platform's fleet drives until then");
   // Lets `verify` check the answers. Off, as it writes a file. Turn it on when a run must show exactness too. The gain
   // is not measured. No journal entry covers the switch itself; the nearest is journal/load-and-verify.md.
   CLI::Option* record = app.add_option("--record", options.record, "Write a sample of calls and answers for `verify`");

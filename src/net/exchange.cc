@@ -57,6 +57,7 @@ Result<> Exchange::check_timeout() const {
 void Exchange::respond(Response response) {
   if (answered_.exchange(true)) return;
   response.waited = waited_;
+  response.passed_on_after = passed_on_after_;
   deliver_(std::move(response));
 }
 

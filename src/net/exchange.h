@@ -44,6 +44,8 @@ class Exchange {
   void set_caller(Caller& caller) { caller_ = &caller; }
   // Adds to the time that the call has spent in queues. Only for the thread that has the call in hand.
   void note_wait(Duration wait) { waited_ += wait; }
+  // The rest of its time is another node's, and the way there and back.
+  void note_passed_on() { passed_on_after_ = loop_.now() - arrived_; }
 
   void respond(Response response);
   void fail(const Error& error) { respond(error_response(error)); }
@@ -81,6 +83,7 @@ class Exchange {
   std::optional<Duration> timeout_;
   Caller* caller_;
   Duration waited_{};
+  std::optional<Duration> passed_on_after_;
   Callback<void(Response)> deliver_;
   Callback<void(Confirmed)> ask_caller_;
   std::optional<ByteBudget::Share> decoded_;

@@ -64,6 +64,8 @@ struct Response {
   std::string body;
   // On a server, how long the call has spent in queues. See Tracing.
   Duration waited{};
+  // Likewise, how long after its arrival it was passed to another node.
+  std::optional<Duration> passed_on_after{};
 };
 
 Response make_response(int status, std::string_view content_type, std::string body);

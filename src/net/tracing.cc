@@ -42,8 +42,10 @@ void Tracing::add_to(Response& response, Duration took) const {
   copy_ids(ids, response.headers);
   if (!wants_timing) return;
   const Duration waited = std::min(response.waited, took);
-  response.headers.add(kServerTiming,
-                       fmt::format("queue;dur={:.3f}, work;dur={:.3f}", exact_ms(waited), exact_ms(took - waited)));
+  std::string timing = fmt::format("queue;dur={:.3f}, work;dur={:.3f}", exact_ms(waited), exact_ms(took - waited));
+  if (response.passed_on_after)
+    timing += fmt::format(", hop;dur={:.3f}", exact_ms(took - std::clamp(*response.passed_on_after, waited, took)));
+  response.headers.add(kServerTiming, timing);
 }
 
 void SlowCallLog::note(const Call& call, Instant now) {

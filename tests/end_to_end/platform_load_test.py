@@ -1,6 +1,7 @@
 """`load --platform` feeds a cluster, calls it about the same drivers, and records answers that can be verified."""
 
 import collections
+import csv
 import http.server
 import json
 import threading
@@ -15,7 +16,7 @@ class Unwell(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self):
-        self.reply(200)
+        self.reply(200 if self.path == "/live" else 503)
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
@@ -49,7 +50,7 @@ class PlatformLoad(ClusterTest):
         return summary, {timing["name"]: timing for timing in summary["timings"]}, calls
 
     def test_each_way_of_calling_sends_a_mixed_fleet_and_its_probes(self):
-        for via in ("library", "http", "grpc"):
+        for via in ("library", "http", "grpc", "mixed"):
             with self.subTest(via=via):
                 summary, timings, calls = self.load("--via", via, "--clients", 10)
                 for name in ("matching", "burst", "car probes to snap", "bicycle probes to snap"):
@@ -83,18 +84,54 @@ class PlatformLoad(ClusterTest):
                 self.assertEqual({source.get("profile") for source in sources if "hint" in source}, {None, "bicycle"})
                 self.assertFalse(any("trail" in source or "previousHint" in source for source in sources))
 
-    def test_stock_clients_try_three_times(self):
+    def serve_unwell(self):
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Unwell))
         server.tries = collections.Counter()
         server.handle_error = lambda *_: None  # The probes' connections are abandoned.
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
+        return server
+
+    def test_stock_clients_try_three_times(self):
+        server = self.serve_unwell()
         # The probes find the cluster by the second URL. The only client keeps to the first.
         urls = f"http://127.0.0.1:{server.server_port},{self.url}"
         flags = ["--via", "http", "--clients", 1, "--scale", 0, "--routes", 20, "--seconds", 1, "--deadline-ms", 60000]
         done = run("load", "--platform", "--map", self.map, "--url", urls, *flags)
         self.assertEqual(done.returncode, 1, done.stderr)
         self.assertEqual({count for count in server.tries.values() if count}, {3})
+
+    def test_shards_share_the_drivers_and_the_calls_by_place(self):
+        halves = [self.load("--shards", 2, "--shard", shard, "--matching", 60) for shard in range(2)]
+        west, east = ([call["request"]["targets"][0]["lon"] for call in calls] for _, _, calls in halves)
+        self.assertLess(max(west), min(east))
+        self.assertAlmostEqual(sum(timings["matching"]["count"] for _, timings, _ in halves), 5 * 60, delta=90)
+        for summary, _, _ in halves:
+            self.assertAlmostEqual(summary["platform"]["probesPerSecond"], 2000 / 4 / 2, delta=100)
+            self.assertGreater(summary["platform"]["driversPerCall"], 45)
+
+    def test_balanced_clients_avoid_a_failing_url_and_log_their_phases(self):
+        server = self.serve_unwell()
+        # An ingest node passes every call on.
+        ingest = next(node["url"] for node in self.nodes if node["role"] == "ingest")
+        urls = f"http://127.0.0.1:{server.server_port},{ingest}"
+        flags = ["--via", "http", "--balanced", "--scale", 0, "--matching", 100, "--seconds", 2, "--deadline-ms", 60000]
+        succeed(
+            "load",
+            "--platform",
+            "--map",
+            self.map,
+            "--url",
+            urls,
+            *flags,
+            "--clients",
+            8,
+            "--phases",
+            self.folder / "phases",
+        )
+        calls = list(csv.DictReader((self.folder / "phases").read_text().splitlines()))
+        self.assertEqual({call["url"] for call in calls}, {ingest})
+        self.assertTrue(all(float(call["hop"]) > 0 and float(call["network"]) > 0 for call in calls), calls)
 
     def test_options_that_do_not_fit_are_refused(self):
         for flags in (["--drivers", 1000], ["--platform", "--trails"], ["--platform", "--placing", "none"]):

@@ -11,6 +11,8 @@ constexpr std::array<const char*, kStreams> kStreamNames{"matching", "travel tim
 // Checking a matrix takes a search for each point of its shorter side.
 constexpr int kMostRecordedPairs = 2000;
 constexpr size_t kMostUnrecorded = 10'000;
+// The phases are logged of one request in so many of each stream.
+constexpr std::array<uint64_t, kStreams> kPhasesEvery{50, 1000, 1000, 5, 5, 100};
 
 int pairs_in(const v1::MatrixRequest& request) { return request.sources_size() * request.targets_size(); }
 int pairs_in(const v1::RouteRequest& /*request*/) { return 1; }
@@ -24,7 +26,8 @@ void write(const v1::RouteRequest& request, pb::RecordLine& line) {
 
 }  // namespace
 
-Results::Results(Meter& meter, RecordWriter* record, double recorded_per_second) : meter_(meter), record_(record) {
+Results::Results(Meter& meter, RecordWriter* record, double recorded_per_second, PhaseLog* phases)
+    : meter_(meter), record_(record), phases_(phases) {
   for (size_t stream = 0; stream < kStreams; ++stream) gauges_[stream] = &meter.add_gauge(kStreamNames[stream]);
   if (record != nullptr) sampling_period_ = from_seconds(1 / recorded_per_second);
 }
@@ -60,11 +63,20 @@ void Caller::call(Stream stream, Request request, Instant due, std::function<voi
   } else {
     note(sent, 0, request);
   }
+  time_phases(stream, due);
   ++in_flight_;
   service_.call(thread_, std::move(request), [this, sent = std::move(sent), then = std::move(then)](const auto& reply) {
     count(sent, reply);
     if (then) then();
     --in_flight_;
+  });
+}
+
+void Caller::time_phases(Stream stream, Instant due) {
+  PhaseLog* const log = results_.phases();
+  if (log == nullptr || calls_[stream]++ % kPhasesEvery[stream] != 0) return;
+  service_.time_next_call(thread_, [=, begun = BootClock::now()](const Phases& phases) {
+    log->add(kStreamNames[stream], due, begun, phases);
   });
 }
 

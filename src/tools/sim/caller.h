@@ -14,10 +14,11 @@ enum Stream { kMatching, kTravelTime, kRoute, kDispatch, kBurst, kBatchedTrip, k
 // Where all callers put their times and their recorded calls. Safe to share between threads.
 class Results {
  public:
-  // With no `record`, none is kept. `recorded_per_second` is for each stream.
-  Results(Meter& meter, RecordWriter* record, double recorded_per_second);
+  // With no `record`, none is kept, and likewise for `phases`. `recorded_per_second` is for each stream.
+  Results(Meter& meter, RecordWriter* record, double recorded_per_second, PhaseLog* phases);
 
   Meter& meter() const { return meter_; }
+  PhaseLog* phases() const { return phases_; }
   Gauge& gauge(Stream stream) const { return *gauges_[stream]; }
   // Between two of a stream's recorded calls, if there are any.
   std::optional<Duration> sampling_period() const { return sampling_period_; }
@@ -30,6 +31,7 @@ class Results {
   Meter& meter_;
   std::array<Gauge*, kStreams> gauges_{};
   RecordWriter* record_;
+  PhaseLog* phases_;
   std::optional<Duration> sampling_period_;
   std::atomic<size_t> unrecorded_ = 0;
   // A write to a busy disk can block for longer than a call may take.
@@ -61,6 +63,7 @@ class Caller {
   struct Sent;
 
   void note(Sent& sent, int index, auto& request);
+  void time_phases(Stream stream, Instant due);
   bool takes_sample(Stream stream, Instant now);
   template <typename Response>
   void count(const Sent& sent, const Result<Response>& reply);
@@ -74,6 +77,7 @@ class Caller {
   Results& results_;
   const AskedMetric metric_;
   std::array<Instant, kStreams> next_sample_{};
+  std::array<uint64_t, kStreams> calls_{};
   std::atomic<size_t> in_flight_ = 0;
 };
 

@@ -30,6 +30,8 @@ class Demand {
   // The hot spot starts as the largest metro's downtown.
   explicit Demand(const Places& places) : places_(places), hot_centre_(places.metros().front().centre) {}
 
+  const Places& places() const { return places_; }
+
   // The hot spot keeps its size. Fails if no road is near.
   Result<> move_hot_spot(Coordinate centre);
   void set_hot_share(double share) { hot_share_ = share; }

@@ -51,7 +51,7 @@ Habit draw_habit(Random& random) {
   return Habit::kDriving;
 }
 
-Car new_car(const Places& places, uint64_t number_after_queues, Random& random) {
+Car new_car(const Places& places, const Territory& territory, uint64_t number_after_queues, Random& random) {
   const map::Map& map = places.map();
   const IdRange<RegionId> regions = map.regions_of(map.profile());
   if (number_after_queues < kLeastPerRegion * regions.size()) {
@@ -59,12 +59,14 @@ Car new_car(const Places& places, uint64_t number_after_queues, Random& random) 
     if (!roads.empty()) return {map, places.among(roads, random), Habit::kDriving, kRangeM / 5, random};
   }
   const Habit habit = draw_habit(random);
-  if (random.chance(kDowntownShare)) {
-    const Metro& metro = places.any_metro(random);
-    return {map, places.downtown(metro, random), habit, static_cast<float>(metro.downtown_radius_m), random};
+  while (true) {
+    const Metro* const metro = random.chance(kDowntownShare) ? &places.any_metro(random) : nullptr;
+    const map::Position start = metro != nullptr          ? places.downtown(*metro, random)
+                                : habit == Habit::kParked ? on_parking_road(places, random)
+                                                          : on_busy_road(places, random);
+    if (territory.has(map.junction(map.segment(start.segment).tail)))
+      return {map, start, habit, metro != nullptr ? static_cast<float>(metro->downtown_radius_m) : kRangeM, random};
   }
-  const map::Position start = habit == Habit::kParked ? on_parking_road(places, random) : on_busy_road(places, random);
-  return {map, start, habit, kRangeM, random};
 }
 
 map::Position along(const map::Map& map, const Stretch& stretch, double metres) {
@@ -121,7 +123,7 @@ void Fleet::start_shift(size_t member, Random& random, double share) {
   } else if (number < queueing) {
     driver.car = {world_.map(), queues_[number / kQueueCars].start(), Habit::kQueueing, 0, random};
   } else {
-    driver.car = new_car(world_.places(), number - queueing, random);
+    driver.car = new_car(world_.places(), options_.territory, number - queueing, random);
   }
   if (options_.keep_trails) trails_[member].insert(trails_[member].end(), {SegmentId{}, driver.car.segment()});
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "tools/sim/territory.h"
 #include "tools/sim/uplink.h"
 
 namespace kestrel::sim {
@@ -25,6 +26,8 @@ struct FleetOptions {
   std::optional<Stretch> crowd_along;
   bool keep_trails = false;
   Quirks quirks;
+  // Where shifts start, but for those in queues and the few that every region has.
+  Territory territory;
 };
 
 // Where a population of `drivers` queues: one line of 60 cars for every 6,000 drivers.

@@ -87,6 +87,12 @@ class Load::Arrivals {
 
   void call_any(Instant due, std::function<void()> then = {}) {
     const Stream stream = any_stream();
+    if (Platform* const platform = load_.options_.platform;
+        stream == kMatching && platform != nullptr && platform->is_shard()) {
+      if (const std::optional<Coordinate> pickup = platform->pickup_if_own(random_))
+        caller_.call(stream, platform->matching_call(*pickup, random_), due);
+      return;
+    }
     if (batch_ > 1) return caller_.call(stream, next_batch(stream), due, std::move(then));
     if (stream == kRoute) return caller_.call(stream, next_trip().route(), due, std::move(then));
     caller_.call(stream, next_matrix(stream), due, std::move(then));
@@ -221,7 +227,7 @@ Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOpt
       options_(options),
       matching_(demand, options.platform, options.with_distances),
       meter_(kTolerableLateness),
-      results_(meter_, options.record, options.recorded_per_second / 3),
+      results_(meter_, options.record, options.recorded_per_second / 3, options.phases),
       service_(std::move(service)) {
   service_->count_in(meter_);
   matching_.fetch_hints(*service_, options.hinted_calls, options.seed);

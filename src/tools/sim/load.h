@@ -37,7 +37,8 @@ struct LoadOptions {
   AskedMetric metric;
   // Also sends one matrix of each dispatch size, all together, every 2 s.
   bool dispatch = false;
-  // If set, matching calls are about its drivers, and the bursts are its rounds. It must outlive the load.
+  // If set, matching calls are about its drivers, and the bursts are its rounds. Their rates are those of all its
+  // shards. It must outlive the load.
   Platform* platform = nullptr;
   // Matching calls ask for distances too.
   bool with_distances = false;
@@ -59,6 +60,8 @@ struct LoadOptions {
   // Where to record calls, and how many a second, a third of which is each stream's share.
   RecordWriter* record = nullptr;
   double recorded_per_second = 20;
+  // Where to log the phases of some calls.
+  PhaseLog* phases = nullptr;
 };
 
 // The loop is open: calls arrive at random at their rate whatever the service does, and each is timed from when it was

@@ -12,6 +12,7 @@
 #include "net/json.h"
 #include "net/loop_thread.h"
 #include "tools/sim/http_pool.h"
+#include "tools/sim/ready_urls.h"
 #include "tools/sim/service.h"
 
 namespace kestrel::sim {
@@ -19,6 +20,8 @@ namespace {
 
 constexpr Duration kConnectPatience = 5s;
 constexpr Duration kRetryPause = 10ms;
+// As in the shipped settings of HAProxy.
+constexpr Duration kBalancedTry = 80ms;
 
 // A stock retry policy names `resource_exhausted` and `unavailable`, which is also what a broken connection gives.
 bool is_retried(const Result<net::Response>& response) {
@@ -28,25 +31,14 @@ bool is_retried(const Result<net::Response>& response) {
 // What one process of a dispatch service has.
 struct Client {
   template <typename Transport, typename... Args>
-  explicit Client(std::in_place_type_t<Transport> type, Args&&... args)
-      : transport(type, std::forward<Args>(args)...) {}
+  Client(size_t its_url, std::in_place_type_t<Transport> type, Args&&... args)
+      : url(its_url), transport(type, std::forward<Args>(args)...) {}
 
   void send(net::Request request, Duration timeout, HttpPool::Done done) {
     std::visit([&](auto& open) { open.send(std::move(request), timeout, std::move(done)); }, transport);
   }
 
-  void send_and_retry(net::Loop& loop, unsigned retries, net::Request request, Duration timeout, HttpPool::Done done) {
-    if (retries == 0) return send(std::move(request), timeout, std::move(done));
-    const Instant deadline = loop.now() + timeout;
-    send(request, timeout, [=, this, &loop, done = std::move(done)](Result<net::Response> response) mutable {
-      const Duration left = deadline - loop.now() - kRetryPause;
-      if (!is_retried(response) || left <= 0s) return done(std::move(response));
-      loop.after(kRetryPause, [=, this, &loop, request = std::move(request), done = std::move(done)]() mutable {
-        send_and_retry(loop, retries - 1, std::move(request), left, std::move(done));
-      });
-    });
-  }
-
+  size_t url;
   std::variant<HttpPool, net::GrpcChannel> transport;
   SnapshotId newest = 0;
 };
@@ -57,8 +49,22 @@ struct Thread {
   std::deque<Client> clients;
   Random random;
   SnapshotId newest = 0;
+  std::function<void(const Phases&)> times_next_call;
   // Last, so that it stops before the clients go.
   net::LoopThread loop{"load"};
+};
+
+// A call, over all of its tries.
+struct Tries {
+  Thread& thread;
+  net::Request request;
+  Instant deadline;
+  bool is_bulk = false;
+  Callback<void(const Result<net::Response>&, const Tries&)> done;
+  // Of the latest try.
+  Client* client = nullptr;
+  unsigned count = 0;
+  Instant sent{};
 };
 
 void allow_many_sockets() {
@@ -78,9 +84,12 @@ class OrdinaryService final : public Service {
     for (unsigned client = 0; client < clients.count; ++client) {
       // In blocks, so that each thread has clients of every URL.
       Thread& thread = threads_[uint64_t{client} * threads_.size() / clients.count];
-      add_client(thread, options.urls[client % options.urls.size()], clients);
+      const bool is_grpc = clients.protocol == Protocol::kMixed ? client / options.urls.size() % 2 == 1
+                                                                : clients.protocol == Protocol::kGrpc;
+      add_client(thread, client % options.urls.size(), is_grpc, clients.connections);
     }
-    for (Thread& thread : threads_) connect(thread, clients.protocol);
+    for (Thread& thread : threads_) connect(thread);
+    if (clients.balanced) ready_.emplace(options.urls, credentials_);
   }
 
   unsigned threads() const override { return threads_.size(); }
@@ -97,30 +106,35 @@ class OrdinaryService final : public Service {
   void place(unsigned thread, v1::PlaceRequest request, Done<v1::PlaceResponse> done) override {
     call(threads_[thread], client::kPlace, request, std::move(done));
   }
+  void time_next_call(unsigned thread, std::function<void(const Phases&)> told) override {
+    threads_[thread].times_next_call = std::move(told);
+  }
   SnapshotId snapshot(unsigned thread) const override { return threads_[thread].newest; }
   void count_in(Meter& meter) override { meter_ = &meter; }
 
  private:
-  void add_client(Thread& thread, const std::string& url, const OrdinaryClients& clients) {
-    if (clients.protocol == Protocol::kGrpc) {
-      thread.clients.emplace_back(std::in_place_type<net::GrpcChannel>, thread.loop.asio(), url, credentials_);
+  void add_client(Thread& thread, size_t number, bool is_grpc, unsigned connections) {
+    const std::string& url = options_.urls[number];
+    if (is_grpc) {
+      thread.clients.emplace_back(number, std::in_place_type<net::GrpcChannel>, thread.loop.asio(), url, credentials_);
       return;
     }
     const net::Address address = value_or_fail(net::Address::parse(url));
     if (address.tls && !tls_) tls_ = net::make_client_tls(credentials_);
-    thread.clients.emplace_back(std::in_place_type<HttpPool>, thread.loop.asio(), address,
-                                address.tls ? tls_.get() : nullptr, options_.token, clients.connections);
+    thread.clients.emplace_back(number, std::in_place_type<HttpPool>, thread.loop.asio(), address,
+                                address.tls ? tls_.get() : nullptr, options_.token, connections);
   }
 
   // A service's clients have been running for days, so the first handshake is not timed.
-  static void connect(Thread& thread, Protocol protocol) {
+  static void connect(Thread& thread) {
     std::vector<std::future<Result<net::Response>>> replies;
     thread.loop.run([&] {
       for (Client& client : thread.clients) {
         std::promise<Result<net::Response>> reply;
         replies.push_back(reply.get_future());
-        client.send(protocol == Protocol::kGrpc ? net::Request{.target = "/grpc.health.v1.Health/Check"}
-                                                : net::Request{.verb = "GET", .target = "/live"},
+        client.send(std::holds_alternative<net::GrpcChannel>(client.transport)
+                        ? net::Request{.target = "/grpc.health.v1.Health/Check"}
+                        : net::Request{.verb = "GET", .target = "/live"},
                     kConnectPatience, [reply = std::move(reply)](Result<net::Response> response) mutable {
                       reply.set_value(std::move(response));
                     });
@@ -132,18 +146,64 @@ class OrdinaryService final : public Service {
   template <typename In, typename Out>
   void call(Thread& thread, const net::Method<In, Out>& method, const In& request, Done<Out> done) {
     Client& client = thread.clients[thread.random.below(thread.clients.size())];
-    client.send_and_retry(
-        thread.loop.loop(), retries_, encode(method.path, request),
-        client::is_bulk(request) ? options_.bulk_deadline : options_.query_deadline,
-        [this, &thread, &client, seen = client.newest, done = std::move(done)](const Result<net::Response>& response) {
-          Result<Out> reply = decode<Out>(response);
-          if (const std::optional<SnapshotId> id = client::snapshot_id_of(reply)) {
-            if (*id < seen) meter_->count_went_back();
-            client.newest = std::max(client.newest, *id);
-            thread.newest = std::max(thread.newest, *id);
-          }
-          done(std::move(reply));
-        });
+    net::Request encoded = encode(method.path, request);
+    if (thread.times_next_call) encoded.headers.add("Kestrel-Timing", "1");
+    auto finish = [this, &client, seen = client.newest, told = std::exchange(thread.times_next_call, nullptr),
+                   done = std::move(done)](const Result<net::Response>& response, const Tries& tries) {
+      Result<Out> reply = decode<Out>(response);
+      const std::optional<SnapshotId> id = client::snapshot_id_of(reply);
+      if (id) {
+        if (*id < seen) meter_->count_went_back();
+        client.newest = std::max(client.newest, *id);
+        tries.thread.newest = std::max(tries.thread.newest, *id);
+      }
+      if (told) told(phases_of(tries, response, id));
+      done(std::move(reply));
+    };
+    const bool is_bulk = client::is_bulk(request);
+    const Instant deadline = thread.loop.loop().now() + (is_bulk ? options_.bulk_deadline : options_.query_deadline);
+    try_once(std::make_unique<Tries>(thread, std::move(encoded), deadline, is_bulk, std::move(finish), &client));
+  }
+
+  // The client itself if its URL is ready, or if none is found to be. Otherwise another of the thread's.
+  Client& with_ready_url(Thread& thread, Client& client) const {
+    if (!ready_ || ready_->is_ready(client.url)) return client;
+    for (size_t draw = 0; draw < 4 * options_.urls.size(); ++draw) {
+      Client& other = thread.clients[thread.random.below(thread.clients.size())];
+      if (ready_->is_ready(other.url)) return other;
+    }
+    return client;
+  }
+
+  void try_once(std::unique_ptr<Tries> tries) {
+    Client& client = *(tries->client = &with_ready_url(tries->thread, *tries->client));
+    const bool is_last = ++tries->count > retries_;
+    tries->sent = BootClock::now();
+    Duration timeout = tries->deadline - tries->thread.loop.loop().now();
+    if (ready_ && !is_last && !tries->is_bulk) timeout = std::min(timeout, kBalancedTry);
+    net::Request request = is_last ? std::move(tries->request) : tries->request;
+    client.send(std::move(request), timeout,
+                [this, tries = std::move(tries)](const Result<net::Response>& response) mutable {
+                  retry_or_finish(std::move(tries), response);
+                });
+  }
+
+  void retry_or_finish(std::unique_ptr<Tries> tries, const Result<net::Response>& response) {
+    Thread& thread = tries->thread;
+    net::Loop& loop = thread.loop.loop();
+    const bool is_late = response ? response->status == 504 : response.error().code == Code::kDeadlineExceeded;
+    if (ready_ && !response) ready_->suspect(tries->client->url);
+    const bool is_worth_it = is_retried(response) || (ready_ && is_late);
+    if (!is_worth_it || tries->count > retries_ || loop.now() + kRetryPause >= tries->deadline)
+      return tries->done(response, *tries);
+    if (ready_) tries->client = &thread.clients[thread.random.below(thread.clients.size())];
+    loop.after(ready_ ? 0ms : kRetryPause, [this, tries = std::move(tries)]() mutable { try_once(std::move(tries)); });
+  }
+
+  Phases phases_of(const Tries& tries, const Result<net::Response>& response, std::optional<SnapshotId> id) const {
+    Phases phases{options_.urls[tries.client->url], tries.count, tries.sent, BootClock::now(), !id, id.value_or(0)};
+    if (response) phases.read_server_timing(response->headers.find("Server-Timing").value_or(""));
+    return phases;
   }
 
   net::Request encode(std::string_view path, const google::protobuf::Message& message) const {
@@ -165,6 +225,7 @@ class OrdinaryService final : public Service {
   net::Credentials credentials_;
   std::unique_ptr<net::asio::ssl::context> tls_;
   Meter* meter_ = nullptr;
+  std::optional<ReadyUrls> ready_;
   std::deque<Thread> threads_;
 };
 

@@ -68,6 +68,7 @@ void Placer::take_reply(const Parcel& parcel, const Result<v1::PlaceResponse>& r
   if (is_whole) {
     gauge_.add(BootClock::now() - parcel.due);
     meter_.count_items(parcel.fixes.size());
+    ignored_hints_ += reply->ignored_hints_size();
   } else {
     gauge_.add_failure(reply ? Error{Code::kInternal, "a reply lacks placements"} : reply.error());
   }

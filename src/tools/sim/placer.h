@@ -29,6 +29,7 @@ class Placer {
 
   // Its items are the points placed.
   Meter& meter() { return meter_; }
+  uint64_t ignored_hints() const { return ignored_hints_; }
 
  private:
   struct Parcel {
@@ -45,6 +46,7 @@ class Placer {
   Meter meter_{5ms};
   Gauge& gauge_ = meter_.add_gauge("place");
   std::atomic<size_t> unanswered_ = 0;
+  std::atomic<uint64_t> ignored_hints_ = 0;
   std::mutex mutex_;
   // Each profile has metros of its own.
   std::map<const Metro*, Parcel> waiting_;

@@ -16,6 +16,9 @@ struct PlatformOptions {
   std::vector<Profile> profiles;
   Placing placing = Placing::kPlain;
   uint64_t seed = 1;
+  // Processes with one seed share the drivers and the pickups, each in a Territory of its own.
+  uint32_t shard = 0;
+  uint32_t shards = 1;
 };
 
 // Safe to share between threads. Borrows the map and the demand.
@@ -29,8 +32,12 @@ class Platform {
     finish([] { return true; });
   }
 
-  Coordinate pickup(Random& random) const { return demand_.pickup(random); }
-  // The pickups of one round of matching, in a list for each city that has any.
+  bool is_shard() const { return shards_ > 1; }
+  // One of this shard's.
+  Coordinate pickup(Random& random) const;
+  // Draws one of the whole platform's, so that the shard with the hot spot gets the most.
+  std::optional<Coordinate> pickup_if_own(Random& random) const;
+  // This shard's part of a round of matching with so many pickups, in a list for each city that has any.
   std::vector<std::vector<Coordinate>> round(size_t pickups, Random& random) const;
   // A pickup that has no driver within reach is replaced by another.
   v1::MatrixRequest matching_call(Coordinate pickup, Random& random);
@@ -38,6 +45,8 @@ class Platform {
   // Adds the timings of probes and of `Place`, and the use of fixes to the report of a window, or to the summary. For
   // one thread.
   void add_to(pb::Report& report);
+  // As Simulation::jam, for the first profile.
+  Result<size_t> jam(const JamOptions& options) { return vehicles_.front().simulation->jam(options); }
   // As Simulation::finish.
   void finish(const std::function<bool()>& give_up);
 
@@ -54,6 +63,8 @@ class Platform {
   void hear(uint64_t first_number, const Places& places, const Fleet& fleet, std::span<const Upload> uploads);
 
   const Demand& demand_;
+  const uint32_t shards_;
+  const Territory territory_;
   Roster roster_;
   Roster::Counts at_start_;
   Roster::Counts at_window_start_;

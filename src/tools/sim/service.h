@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "tools/sim/meter.h"
+#include "tools/sim/phases.h"
 
 namespace kestrel::sim {
 
@@ -25,6 +26,8 @@ class Service {
   virtual void place(unsigned /*thread*/, v1::PlaceRequest /*request*/, Done<v1::PlaceResponse> done) {
     done(error(Code::kUnimplemented, "this service has no Place"));
   }
+  // Asks where the time of the thread's next call goes. Only stock clients tell, and do so just before its reply.
+  virtual void time_next_call(unsigned /*thread*/, std::function<void(const Phases&)> /*told*/) {}
   // The newest snapshot seen, where the service has snapshots. Only on that thread.
   virtual SnapshotId snapshot(unsigned thread) const = 0;
   // Before the first call: where to count answers whose snapshot went back, if the service lets that happen.
@@ -34,7 +37,8 @@ class Service {
 // Through the C++ library. Throws a Failure if the cluster does not answer within a few seconds.
 std::unique_ptr<Service> connect_to_kestrel(const client::Options& options);
 
-enum class Protocol { kHttp, kGrpc };
+// With kMixed, half of each URL's clients speak each.
+enum class Protocol { kHttp, kGrpc, kMixed };
 
 // Stock clients, which know nothing of Kestrel: they do not route, hedge or send a snapshot floor.
 struct OrdinaryClients {
@@ -44,6 +48,9 @@ struct OrdinaryClients {
   unsigned connections = 16;
   // How often a call that is refused or unavailable is sent again, each time after 10 ms and within its deadline.
   unsigned retries = 0;
+  // Calls go as through a balancer that costs nothing: only to URLs that are ready, and each retry at once to any of
+  // them. A small call's try is given up after 80 ms, unless it is the last.
+  bool balanced = false;
 };
 
 // The clients take the options' URLs in turn and keep to them. Each call comes from a client drawn at random. Throws a

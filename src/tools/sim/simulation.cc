@@ -61,6 +61,7 @@ std::vector<std::vector<FleetOptions>> split_into_fleets(const PopulationOptions
     for (const double interval_s : options.fix_intervals_s) {
       fleets.push_back({options.drivers, share, shares, static_cast<int64_t>(interval_s * 1000)});
       fleets.back().quirks = options.quirks;
+      fleets.back().territory = options.territory;
       share += options.shards;
     }
   }

@@ -29,6 +29,7 @@ struct PopulationOptions {
   // 0 takes one for every 500,000 fixes a second.
   unsigned threads = 0;
   Quirks quirks;
+  Territory territory;
   // Hears of the uploads of the population's own drivers as they are sent, on the thread that drives their fleet.
   std::function<void(const Fleet&, std::span<const Upload>)> listener;
   // The drivers have been on the road for so long when the simulation starts. Only the listener hears of that.
