@@ -38,7 +38,7 @@ DISPATCH, GATEWAY, REPORTS = re.findall(r"\w+-token-\d+", CALLERS)
 ROUTE = "/kestrel.v1.Kestrel/Route"
 IDS = {"x-request-id": "order-17", "traceparent": "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"}
 TRACED = {**IDS, "kestrel-timing": "1"}
-TIMING = r"^queue;dur=[\d.]+, work;dur=[\d.]+$"
+TIMING = r"^queue;dur=[\d.]+, work;dur=[\d.]+(, hop;dur=[\d.]+)?$"
 
 
 def bearer(token):

@@ -37,11 +37,11 @@ class PlatformLoad(ClusterTest):
     build_flags = ("--profiles", "car,bicycle")
     node_flags = ("--snapshot-period", 2)
 
-    def load(self, *flags):
+    def load(self, *flags, matching=10):
         """Returns the summary, its timings by name, and the recorded matching calls, which have been verified."""
         record = self.folder / "record"
         urls = ",".join(node["url"] for node in self.nodes if node["role"] == "query")
-        rates = ["--scale", 0, "--matching", 10, "--rounds", 10, "--drivers", 2000, "--seconds", 5]
+        rates = ["--scale", 0, "--matching", matching, "--rounds", 10, "--drivers", 2000, "--seconds", 5]
         words = ["load", "--platform", "--map", self.map, "--url", urls, "--deadline-ms", 60000, "--json", *rates]
         summary = json.loads(succeed(*words, "--record", record, *flags).splitlines()[-1])
         succeed("verify", "--map", self.map, "--url", self.url, "--record", record)
@@ -102,7 +102,7 @@ class PlatformLoad(ClusterTest):
         self.assertEqual({count for count in server.tries.values() if count}, {3})
 
     def test_shards_share_the_drivers_and_the_calls_by_place(self):
-        halves = [self.load("--shards", 2, "--shard", shard, "--matching", 60) for shard in range(2)]
+        halves = [self.load("--shards", 2, "--shard", shard, matching=60) for shard in range(2)]
         west, east = ([call["request"]["targets"][0]["lon"] for call in calls] for _, _, calls in halves)
         self.assertLess(max(west), min(east))
         self.assertAlmostEqual(sum(timings["matching"]["count"] for _, timings, _ in halves), 5 * 60, delta=90)
