@@ -190,7 +190,12 @@ class OverlayBench {
     };
     const size_t calls = options_.calls;
     run("matching", calls, times, [this] { return workload_.matching(); });
-    run("matching_distances", calls / 4, lengths, [this] { return workload_.matching(); });
+    run("matching_distances", calls, lengths, [this] { return workload_.matching(); });
+    // The mission has 2 M drivers on 20 M segments, and a third of them are free.
+    constexpr uint32_t kSegmentsAFreeDriver = 30;
+    for (const auto& [name, engine] : {std::pair{"nearest", times}, {"nearest_distances", lengths}}) {
+      if (wanted(name)) trials.run(name, workload_.nearest(calls, kSegmentsAFreeDriver), engine);
+    }
     run("scattering", calls / 4, times, [this] { return workload_.scattering(); });
     run("trip", calls * 2, times, [this] { return workload_.trip(); });
     run("trip_distances", calls, lengths, [this] { return workload_.trip(); });

@@ -3,6 +3,8 @@
 #include <tbb/parallel_for.h>
 
 #include "client/points.h"
+#include "tools/sim/nearby.h"
+#include "tools/sim/points.h"
 
 namespace kestrel::bench {
 
@@ -33,6 +35,28 @@ Call Workload::matching() {
 Call Workload::scattering() {
   const v1::MatrixRequest request = demand_.matching(random_);
   return snap(request.targets(), request.sources());
+}
+
+std::vector<Call> Workload::nearest(size_t calls, uint32_t segments_a_driver) {
+  constexpr size_t kDrivers = 50;
+  std::vector<map::Pose> fleet(map_.segments().size() / segments_a_driver);
+  sim::Nearby nearby{fleet.size()};
+  for (uint32_t i = 0; i < fleet.size(); ++i) {
+    fleet[i] = map::pose_at(map_, places_.anywhere(random_));
+    nearby.add(i, fleet[i].place);
+  }
+  sim::Demand demand{places_};
+  demand.add_venues(random_.below(UINT32_MAX));
+  std::vector<Call> drawn;
+  while (drawn.size() < calls) {
+    v1::MatrixRequest request;
+    const Coordinate pickup = demand.pickup(random_);
+    sim::write_pin(pickup, *request.add_targets());
+    for (const uint32_t driver : nearby.nearest(pickup, kDrivers))
+      sim::write_point(fleet[driver], *request.add_sources());
+    if (request.sources_size() > 0) drawn.push_back(snap(request.sources(), request.targets()));
+  }
+  return drawn;
 }
 
 Call Workload::trip() {

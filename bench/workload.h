@@ -29,6 +29,8 @@ class Workload {
   // 50 drivers to one pickup, and the other way round.
   Call matching();
   Call scattering();
+  // As a platform asks: the 50 nearest of a fleet that has one free driver for so many segments, with busy venues.
+  std::vector<Call> nearest(size_t calls, uint32_t segments_a_driver);
   Call trip();
   // Points from all over the largest metro.
   Call metro_table(int sources, int targets);

@@ -19,15 +19,19 @@ class LabelLayout {
   // A block is a cell of at most this many segments, or else one of the smallest that are customized alone.
   static constexpr uint32_t kBlockSegments = 2048;
 
-  explicit LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments = kBlockSegments);
+  // Lengths make distances to one target cheap. They double the memory, and the work on each block that has changed.
+  explicit LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments = kBlockSegments,
+                       bool with_lengths = true);
   ~LabelLayout();
 
   const std::shared_ptr<const RegionLayout>& layout() const { return layout_; }
   // False if the cuts are so wide that labels would be slower than the search that they replace, or too large to index.
   bool is_worth_labelling() const;
-  // Of this object, and the most that one snapshot's labels can take.
+  bool has_lengths() const;
+  // Of this object, the most that one snapshot's labels can take without lengths, and what those would add.
   size_t bytes() const;
   size_t most_label_bytes() const;
+  size_t length_bytes() const;
 
   const struct BlockPlan& plan() const { return *plan_; }
 
@@ -44,5 +48,6 @@ std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayou
 
 // With what they share with other snapshots.
 size_t bytes_of(const RegionLabels& labels);
+bool has_lengths(const RegionLabels& labels);
 
 }  // namespace kestrel::overlay

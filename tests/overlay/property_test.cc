@@ -11,6 +11,7 @@
 #include "overlay/all_costs.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/labels.h"
+#include "overlay/labels/fan_lengths.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -80,6 +81,7 @@ class Trial {
   }
 
   size_t lines_by_labels() const { return lines_by_labels_; }
+  size_t lengths_by_labels() const { return lengths_by_labels_; }
 
  private:
   const std::optional<Route>& route(size_t source, size_t target) const {
@@ -136,7 +138,7 @@ class Trial {
       if (costs.regions[id] == nullptr || random_.chance(0.1)) continue;
       const auto& layout = costs.regions[id]->shared_layout();
       const std::span own{weights.data() + layout->segments().first.value, layout->segments().size()};
-      layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments);
+      layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments, random_.chance(0.9));
       earlier.labels[id] = make_labels(layouts[id.value], earlier.regions[id] = customize(layout, own));
     }
     fill_slots(earlier);
@@ -153,7 +155,7 @@ class Trial {
     return costs;
   }
 
-  // Makes calls that keep their hops' lengths, or lines. `costs` needs no top overlay of its own.
+  // Makes calls that keep their hops' lines. `costs` needs no top overlay of its own.
   void fill_slots(Costs costs) {
     Borders borders;
     for (const RegionId id : map_.regions()) {
@@ -171,9 +173,25 @@ class Trial {
     }
   }
 
-  // Every target has the drivers of a matching call. The second time, hops have the lengths that were kept.
+  // Every target has the drivers of a matching call. What the blocks' lengths tell is also checked by itself, as other
+  // searches would hide it if they told nothing.
   void check_matching_calls(const Costs& costs) {
-    for (size_t i = 0; i < 2 * targets_.size(); ++i) check_matrix(costs, 0, sources_.size(), i / 2, 1, true);
+    std::vector<End> sources;
+    sources.reserve(sources_.size());
+    for (const Positions& source : sources_) sources.push_back({source});
+    Arena arena;
+    LabelFan fan{arena};
+    FanLengths lengths{fan};
+    for (size_t j = 0; j < targets_.size(); ++j) {
+      check_matrix(costs, 0, sources.size(), j, 1, true);
+      Matrix matrix{std::vector<uint32_t>(sources.size(), kNoPath), std::vector<uint64_t>(sources.size())};
+      lengths.run(costs, sources, {targets_[j]}, matrix);
+      for (size_t i = 0; i < sources.size(); ++i) {
+        if (matrix.lengths_cm[i] == PathTree::kUntold) continue;
+        ++lengths_by_labels_;
+        ASSERT_EQ(matrix.lengths_cm[i], route(i, j).value().length_cm) << "source " << i << ", target " << j;
+      }
+    }
   }
 
   void check_routes_by_labels(const Costs& costs) {
@@ -292,6 +310,7 @@ class Trial {
   std::vector<std::optional<Route>> routes_;
   std::deque<Label> labels_;
   size_t lines_by_labels_ = 0;
+  size_t lengths_by_labels_ = 0;
 };
 
 class EveryWidth : public testing::TestWithParam<int64_t> {
@@ -310,13 +329,15 @@ class EveryWidth : public testing::TestWithParam<int64_t> {
 };
 
 TEST_P(EveryWidth, NastyMaps) {
-  size_t lines_by_labels = 0;
+  size_t lines_by_labels = 0, lengths_by_labels = 0;
   for_each_seed(200, [&](uint64_t seed) {
     Trial trial{test::random_map(seed), seed, 14};
     trial.run();
     lines_by_labels += trial.lines_by_labels();
+    lengths_by_labels += trial.lengths_by_labels();
   });
   EXPECT_GT(lines_by_labels, 1000);
+  EXPECT_GT(lengths_by_labels, 2000);
 }
 
 TEST_P(EveryWidth, NastyMapsWhoseTurnsAreOutOfOrder) {

@@ -17,7 +17,8 @@ class Labelling : public testing::Test {
   // Stages a snapshot after so many calls in each region, and returns the regions that have labels.
   std::vector<uint32_t> stage(LabelKeeper& keeper, const std::map<uint32_t, int>& calls) {
     for (const auto& [region, count] : calls) {
-      for (int call = 0; call < count; call += LabelDemand::kSampling) demand_->add_sample(RegionId{region}, 2);
+      for (int call = 0; call < count; call += LabelDemand::kSampling)
+        demand_->add_sample(RegionId{region}, 2, distances);
     }
     overlay::Costs next = costs;
     demand_ = keeper.label(next, &costs, map.segments().size(), now_ += period);
@@ -34,6 +35,7 @@ class Labelling : public testing::Test {
 
   const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
   overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
+  size_t distances = 0;
   bool is_interrupted = false;
   Duration period = 5s;
 
@@ -73,6 +75,35 @@ TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
   LabelKeeper tight{(in_use + 3 * one.most_label_bytes()) / kBytesForEachSegment};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
+}
+
+TEST_F(Labelling, HasLengthsOnlyWhileCallsAreMeasured) {
+  LabelKeeper keeper{1'000'000};
+  stage(keeper, {});
+  const auto has_lengths_after = [&](int snapshots) {
+    for (int i = 0; i < snapshots; ++i) EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+    return has_lengths(*costs.labels[RegionId{1}]);
+  };
+  EXPECT_FALSE(has_lengths_after(1));
+  distances = 1;
+  EXPECT_TRUE(has_lengths_after(1));
+  distances = 0;
+  EXPECT_TRUE(has_lengths_after(2));
+  EXPECT_FALSE(has_lengths_after(30));
+}
+
+TEST_F(Labelling, KeepsItsLabelsWhereLengthsDoNotFit) {
+  const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
+  const uint64_t room = one.bytes() + 2 * one.most_label_bytes() + 2 * kBytesForEachSegment;
+  LabelKeeper keeper{(map.segments().size() * LabelKeeper::kBytesInUse + room) / kBytesForEachSegment};
+  stage(keeper, {});
+  distances = 1;
+  ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
+  EXPECT_FALSE(has_lengths(*costs.labels[RegionId{2}]));
+  stage(keeper, {{2, 1000}});
+  const auto settled = costs.labels[RegionId{2}];
+  ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
+  EXPECT_EQ(costs.labels[RegionId{2}], settled);
 }
 
 TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "overlay/labels.h"
+#include "overlay/labels/block_lengths.h"
 #include "overlay/search/crossing.h"
 
 namespace kestrel::overlay {
@@ -79,13 +80,16 @@ class BlockLister {
         {.block = index, .block_cell = static_cast<uint32_t>(&cell - &root_), .block_exits = cell.boundary[kExits]}, 0);
     const Unit* last = &unit;
     while (last->has_units()) last = &last->child(kRight);
+    const std::optional<LengthsShape> lengths = shape_of_lengths(cell);
     plan_.insides.push_back({{static_cast<uint32_t>(&unit - units_), static_cast<uint32_t>(last - &unit + 1)},
                              {first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)},
-                             static_cast<uint32_t>(inside_bytes_)});
+                             static_cast<uint32_t>(inside_bytes_),
+                             plan_.with_lengths && lengths ? *lengths : LengthsShape{}});
+    plan_.length_bytes += lengths ? Block::lines(lengths->bytes()) : 0;
     size_t most_bytes = block.columns();
     for (const Boundary by : {kExits, kEntries})
       most_bytes += Block::lines(block.hub_count(by) * block.column_bytes(by));
-    plan_.fits &= most_bytes <= kFar && inside_bytes_ <= UINT32_MAX;
+    plan_.fits &= most_bytes <= kFar && inside_bytes_ <= UINT32_MAX && lengths;
     plan_.most_label_bytes += Heap::room_for(most_bytes) + Heap::room_for(inside_bytes_);
 
     Boundaries own;
@@ -135,19 +139,21 @@ size_t bytes_of(const std::vector<T>& values) {
 
 }  // namespace
 
-BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments) : block_segments(block_segments) {
+BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_lengths)
+    : block_segments(block_segments), with_lengths(with_lengths) {
   BlockLister{tree, *this}.list();
   leaves.shrink_to_fit();
   leaf_starts = index_leaves(leaves, tree.root().segments);
   bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links);
   line_bytes = kLeastLineBytes + kLineBytesASegment * tree.root().segments.size();
-  const size_t snapshot_bytes = Heap::room_for(bytes + line_bytes) + most_label_bytes;
+  const size_t snapshot_bytes =
+      Heap::room_for(bytes + line_bytes) + most_label_bytes + (with_lengths ? length_bytes : 0);
   fits &= snapshot_bytes <= Heap::kMostBytes;
   heaps = std::make_unique<HeapSource>(snapshot_bytes);
 }
 
-LabelLayout::LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments)
-    : layout_(std::move(layout)), plan_(std::make_unique<BlockPlan>(layout_->tree(), block_segments)) {}
+LabelLayout::LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments, bool with_lengths)
+    : layout_(std::move(layout)), plan_(std::make_unique<BlockPlan>(layout_->tree(), block_segments, with_lengths)) {}
 
 LabelLayout::~LabelLayout() = default;
 
@@ -155,7 +161,9 @@ bool LabelLayout::is_worth_labelling() const {
   return plan_->fits && plan_->most_label_bytes <= kMostBytesASegment * layout_->segments().size();
 }
 
+bool LabelLayout::has_lengths() const { return plan_->with_lengths; }
 size_t LabelLayout::bytes() const { return plan_->bytes; }
 size_t LabelLayout::most_label_bytes() const { return plan_->bytes + plan_->line_bytes + plan_->most_label_bytes; }
+size_t LabelLayout::length_bytes() const { return plan_->length_bytes; }
 
 }  // namespace kestrel::overlay

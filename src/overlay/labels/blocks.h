@@ -157,18 +157,36 @@ struct Blocks {
   std::vector<BlockLink> exits;
 };
 
+// Of one block's lengths. See block_lengths.h.
+struct LengthsShape {
+  size_t bytes() const { return table + kLabelBytes * gates * exits; }
+
+  uint32_t gates = 0;
+  // Where the lengths from the gates start.
+  uint32_t table = 0;
+  uint16_t leaves = 0;
+  uint16_t exits = 0;
+};
+
 // What all snapshots' labels have in common. Its offsets are as if each block were alone in the heap.
 struct BlockPlan {
-  BlockPlan(const CellTree& tree, uint32_t block_segments);
+  BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_lengths);
 
   struct Inside {
+    // From the start of the block's inside.
+    size_t first_length() const { return Block::lines(bytes); }
+    size_t bytes_with_lengths() const { return first_length() + lengths.bytes(); }
+
     // Its own comes first.
     Run units;
     Run leaves;
     uint32_t bytes = 0;
+    // Empty unless it has lengths.
+    LengthsShape lengths;
   };
 
   uint32_t block_segments;
+  bool with_lengths;
   std::vector<Block> blocks;
   // For each block.
   std::vector<Inside> insides;
@@ -184,6 +202,8 @@ struct BlockPlan {
   size_t line_bytes = 0;
   // Of all blocks' labels, if no two hubs shared a column.
   size_t most_label_bytes = 0;
+  // Whether it has them or not.
+  size_t length_bytes = 0;
   std::unique_ptr<HeapSource> heaps;
 };
 

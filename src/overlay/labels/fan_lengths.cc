@@ -9,14 +9,12 @@ namespace {
 
 constexpr uint64_t kUntold = PathTree::kUntold;
 
-uint64_t add_lengths(uint64_t a, uint64_t b) { return a == kUntold || b == kUntold ? kUntold : a + b; }
-
 }  // namespace
 
 void FanLengths::run(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
   std::ranges::fill(matrix.lengths_cm, kUntold);
   const RegionLabels* const labels = labels_at(costs, target);
-  if (labels == nullptr) return;
+  if (labels == nullptr || !has_lengths(*labels)) return;
   const auto block_of = [labels](map::Position at) { return labels->blocks().leaf_of(at.segment).block; };
   positions_.assign(target.positions.begin(), target.positions.end());
   for (std::span left{positions_}; !left.empty();) {
@@ -26,7 +24,7 @@ void FanLengths::run(const Costs& costs, std::span<const End> sources, const End
     times_.resize(sources.size());
     lengths_cm_.assign(sources.size(), kUntold);
     fan_.run(costs, sources, {left.first(left.size() - others.size())}, times_);
-    measure(costs, times_, lengths_cm_, matrix.regions);
+    measure(costs, times_, lengths_cm_);
     for (size_t i = 0; i < sources.size(); ++i) {
       uint32_t& time = matrix.times_ms[i];
       // A time that labels cannot tell might be the least.
@@ -41,19 +39,15 @@ void FanLengths::run(const Costs& costs, std::span<const End> sources, const End
   }
 }
 
-void FanLengths::measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm,
-                         std::vector<RegionId>& regions) {
+void FanLengths::measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
   if (fan_.targets.size() != 1) return;
   map_ = &costs.map();
-  legs_.clear();
   starts_.clear();
   tied_sources_.clear();
   to_hubs_.clear();
   from_hubs_.clear();
-  entries_.clear();
-  const Blocks& blocks = fan_.labels->blocks();
-  prefetch_exactly(blocks.links_of(*fan_.targets[0].block, kEntries),
-                   fan_.targets[0].block->boundary[kEntries] * sizeof(BlockLink));
+  expect_lengths();
+  last_block_.begin(costs, *fan_.labels, *fan_.targets[0].block);
   for (const LabelFan::Group& group : fan_.groups) {
     const size_t first_trail = to_hubs_.size();
     for (const LabelFan::Foot& foot : group.feet) {
@@ -62,29 +56,54 @@ void FanLengths::measure(const Costs& costs, std::span<const uint32_t> times, st
       if (!start(group, foot, times[foot.source], first_trail)) tied_sources_.push_back(foot.source);
     }
   }
+  last_block_.add_feet(times);
   follow_trails();
-  measure_hops_and_starts();
-  inside_.measure(costs, times, kFar, lengths_cm, regions, entries_);
+  last_block_.walk();
 
+  for (const auto& [trail, length] : hops_) trail->length_cm = add_lengths(trail->length_cm, length_at(length));
+  last_block_.measure_feet(lengths_cm);
   for (const Start& start : starts_) PathTree::agree(lengths_cm[start.foot->source], length_of(start));
   for (const uint32_t source : tied_sources_) lengths_cm[source] = kUntold;
 }
 
-// Starts measuring a foot's path, if one of that time leaves its block. False if several do. The group's trails start
-// at `first_trail`.
-bool FanLengths::start(const LabelFan::Group& group, const LabelFan::Foot& foot, uint32_t time, size_t first_trail) {
-  const uint32_t exits = group.block->boundary[kExits];
-  const uint32_t exit = kernels::find_sum(foot.times, group.times, exits, time);
-  if (exit == exits) return true;
-  const uint32_t rest = exits - exit - 1;
-  if (kernels::find_sum(foot.times + exit + 1, group.times + exit + 1, rest, time) != rest) return false;
+void FanLengths::expect_lengths() const {
+  const RegionLabels& labels = *fan_.labels;
+  const Block& target = *fan_.targets[0].block;
+  prefetch(&labels.inside_of(target));
+  for (const LabelFan::Group& group : fan_.groups) prefetch(&labels.inside_of(*group.block));
+  prefetch_exactly(labels.blocks().links_of(target, kEntries), target.boundary[kEntries] * sizeof(BlockLink));
+  for (const LabelFan::Group& group : fan_.groups) {
+    for (const LabelFan::Foot& foot : group.feet) {
+      prefetch(&labels.lengths_of(*foot.leaf));
+      prefetch(&map_->segment(foot.position.segment).length_cm);
+    }
+  }
+}
 
-  const uint32_t trail =
-      std::ranges::find(to_hubs_.begin() + first_trail, to_hubs_.end(), exit, &Trail::key) - to_hubs_.begin();
-  if (trail == to_hubs_.size() && !add_trail_to_hub(group, exit)) return false;
-  const uint32_t from_head = foot.times[exit] - Departure{*fan_.labels, *foot.leaf, foot.position}.to_head;
-  starts_.push_back({&foot, add_leg({foot.position.segment, foot.leaf, exit, from_head}), trail});
-  return true;
+// Starts measuring a foot's path, if one of that time leaves its block. False if it may go by several hubs. The group's
+// trails start at `first_trail`.
+bool FanLengths::start(const LabelFan::Group& group, const LabelFan::Foot& foot, uint32_t time, size_t first_trail) {
+  const RegionLabels& labels = *fan_.labels;
+  bool has_one_hub = true;
+  kernels::for_each_sum(foot.times, group.times, group.block->boundary[kExits], time, [&](uint32_t exit) {
+    const uint32_t trail =
+        std::ranges::find(to_hubs_.begin() + first_trail, to_hubs_.end(), exit, &Trail::key) - to_hubs_.begin();
+    if (trail == to_hubs_.size() && !add_trail_to_hub(group, exit)) {
+      has_one_hub = false;
+      return;
+    }
+    const Departure from{labels, *foot.leaf, foot.position};
+    const BlockLengths lengths = labels.lengths(*group.block);
+    const LeafLengths& leaf = labels.lengths_of(*foot.leaf);
+    const uint32_t vertex = foot.position.segment.value - foot.leaf->first_segment.value;
+    kernels::for_each_sum(
+        from.row, labels.table(*foot.leaf), exit, foot.leaf->exits, foot.times[exit] - from.to_head, [&](uint32_t k) {
+          starts_.push_back(
+              {&foot, {lengths.from_vertex(leaf, vertex, k), lengths.from_gate(leaf.first_gate + k, exit)}, trail});
+          for (const uint8_t* const length : starts_.back().lengths) prefetch(length);
+        });
+  });
+  return has_one_hub;
 }
 
 // False if the way from the exit may go by several hubs.
@@ -114,9 +133,7 @@ uint32_t FanLengths::trail_from_hub(uint32_t hub, uint32_t time) {
   if (trail < from_hubs_.size()) return trail;
   const BlockEnd& target = fan_.targets[0];
   const HubWalker walker{*fan_.labels, kEntries, target, hub, time};
-  const uint32_t entry = std::ranges::find(entries_, walker.place(), &PathTree::Entry::place) - entries_.begin();
-  if (entry == entries_.size() && !walker.is_lost()) entries_.push_back({walker.place()});
-  from_hubs_.push_back({walker, hub, entry});
+  from_hubs_.push_back({walker, hub, walker.is_lost() ? 0 : last_block_.add_entry(walker.place())});
   return trail;
 }
 
@@ -131,39 +148,22 @@ void FanLengths::follow_trails() {
     for (Trail* trail : unfinished_) trail->walker.enter_next_block();
     for (const Trail* trail : unfinished_) trail->walker.load_column();
     for (Trail* trail : unfinished_) {
-      last_hop_.clear();
-      trail->walker.cross_block(last_hop_);
-      for (const Hop& hop : last_hop_) hops_.push_back({trail, hop});
+      if (const std::optional<Hop> hop = trail->walker.cross_block()) {
+        hops_.push_back({trail, fan_.labels->lengths(*hop->block).from_gate(hop->entry, hop->exit)});
+        prefetch(hops_.back().length);
+      }
     }
   }
 }
 
-void FanLengths::measure_hops_and_starts() {
-  const RegionLabels& labels = *fan_.labels;
-  for (const TrailHop& each : hops_) {
-    if (const HopLine* const line = labels.find_line(each.hop)) prefetch(line);
-  }
-  std::erase_if(hops_, [&](const TrailHop& each) {
-    const std::optional<uint32_t> kept_cm = labels.find_length_cm(each.hop);
-    each.trail->length_cm += kept_cm.value_or(0);
-    return kept_cm.has_value();
-  });
-  for (auto& [trail, hop, leg] : hops_)
-    leg = add_leg({labels.blocks().links_of(*hop.block, kEntries)[hop.entry].segment, nullptr, hop.exit, hop.time});
-  measure_legs(*map_, labels, legs_, fan_.arena);
-  for (const auto& [trail, hop, leg] : hops_) {
-    const uint64_t length_cm = legs_[leg].length_cm.value_or(kUntold);
-    labels.keep_length(hop, length_cm);
-    trail->length_cm = add_lengths(trail->length_cm, length_cm);
-  }
-}
-
-uint64_t FanLengths::length_of(const Start& start) const {
+uint64_t FanLengths::length_of(const Start& start) {
   const Trail &to_hub = to_hubs_[start.trail], &from_hub = from_hubs_[to_hub.onwards];
   if (to_hub.walker.is_lost() || from_hub.walker.is_lost()) return kUntold;
-  const uint64_t length_cm = add_lengths(add_lengths(legs_[start.leg].length_cm.value_or(kUntold), to_hub.length_cm),
-                                         add_lengths(from_hub.length_cm, entries_[from_hub.onwards].length_cm));
-  return add_lengths(length_to_head(*map_, start.foot->position), length_cm);
+  uint64_t length_cm = length_to_head(*map_, start.foot->position);
+  for (const uint64_t part_cm : {length_at(start.lengths[0]), length_at(start.lengths[1]), to_hub.length_cm,
+                                 from_hub.length_cm, last_block_.length_of(from_hub.onwards)})
+    length_cm = add_lengths(length_cm, part_cm);
+  return length_cm;
 }
 
 }  // namespace kestrel::overlay

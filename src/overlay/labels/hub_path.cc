@@ -5,11 +5,15 @@
 namespace kestrel::overlay {
 namespace {
 
+void cross_block(HubWalker& walker, std::vector<Hop>& hops) {
+  if (const std::optional<Hop> hop = walker.cross_block()) hop->labels->prefetch_slot(hops.emplace_back(*hop));
+}
+
 void walk_on(HubWalker& walker, std::vector<Hop>& hops) {
   while (!walker.is_done()) {
     walker.enter_next_block();
     walker.load_column();
-    walker.cross_block(hops);
+    cross_block(walker, hops);
   }
 }
 
@@ -28,8 +32,8 @@ bool HubPath::trace(const HubMeeting& meeting) {
     backwards.enter_next_block();
     forwards.load_column();
     backwards.load_column();
-    forwards.cross_block(hops_);
-    backwards.cross_block(backwards_);
+    cross_block(forwards, hops_);
+    cross_block(backwards, backwards_);
   }
   hops_.insert(hops_.end(), backwards_.rbegin(), backwards_.rend());
   return !forwards.is_lost() && !backwards.is_lost();
@@ -66,7 +70,7 @@ bool HubPath::trace_through(const Costs& costs, const Passage& passage) {
   if (time >= kFar) return false;
   const size_t first = hops_.size();
   HubWalker backwards{*labels, exits[passage.exit_place], kFirstBorderHub + passage.entry_place, time};
-  backwards.cross_block(hops_);
+  cross_block(backwards, hops_);
   walk_on(backwards, hops_);
   std::reverse(hops_.begin() + first, hops_.end());
   return !backwards.is_lost();

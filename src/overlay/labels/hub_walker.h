@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <optional>
 
 #include "overlay/labels/block_end.h"
 
@@ -44,6 +44,7 @@ class HubWalker {
     prefetch(columns.refs + hub_ * kRefBytes);
     prefetch(labels_.through(*block_, by_, place_));
     prefetch(labels_.blocks().links_of(*block_, by_));
+    prefetch(&labels_.inside_of(*block_));
   }
 
   // Optional, between the other two.
@@ -55,13 +56,13 @@ class HubWalker {
     columns.prefetch(hub_);
   }
 
-  void cross_block(std::vector<Hop>& hops) {
-    if (is_done()) return;
+  // Nothing if it was done, or is now lost.
+  std::optional<Hop> cross_block() {
+    if (is_done()) return std::nullopt;
     const uint32_t from = place_, before = left_;
     is_lost_ = !pick(labels_.through(*block_, by_, from));
-    if (is_lost_) return;
-    hops.push_back({&labels_, block_, by_ == kExits ? from : place_, by_ == kExits ? place_ : from, before - left_});
-    labels_.prefetch_slot(hops.back());
+    if (is_lost_) return std::nullopt;
+    return Hop{&labels_, block_, by_ == kExits ? from : place_, by_ == kExits ? place_ : from, before - left_};
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "overlay/labels/make_inside.h"
 
+#include "overlay/labels/block_lengths.h"
 #include "overlay/labels/label_rows.h"
 
 #include "base/dispatch.h"
@@ -108,11 +109,12 @@ const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCo
   const Unit& unit = costs.layout().tree().units[inside.units.first];
   const CellCosts cell{costs.cells() + unit.cells.first, costs.words()};
   const uint32_t entries = cell->boundary[kEntries], exits = cell->boundary[kExits];
-  auto* const bytes = arena.take<uint8_t>(inside.bytes + kSpillBytes);
+  auto* const bytes = arena.take<uint8_t>(inside.bytes_with_lengths() + kSpillBytes);
   const uint32_t* const times = times_through(costs, inside.units.first);
   prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
   kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
   kernels::copy_transposed({reinterpret_cast<uint32_t*>(bytes), entries}, {times, exits}, {exits, entries});
+  if (plan.with_lengths) make_lengths(bytes + inside.first_length(), plan, block, costs, bytes, arena);
   return bytes;
 }
 

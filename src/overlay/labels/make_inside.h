@@ -5,7 +5,7 @@
 
 namespace kestrel::overlay {
 
-// Makes the times through one of the plan's blocks, and its leaves' tables. The result lies in `arena`.
+// Makes the times through one of the plan's blocks, its leaves' tables, and any lengths. The result lies in `arena`.
 const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena);
 
 // Starts loading what make_inside() reads.

@@ -7,6 +7,7 @@ RegionLabels::RegionLabels(std::shared_ptr<const LabelLayout> layout, std::share
     : parts_(std::move(parts)),
       words_(costs->words()),
       bytes_(reinterpret_cast<uint8_t*>(parts_.heap->first())),
+      insides_(layout->plan().insides.data()),
       lines_(reinterpret_cast<uint8_t*>(parts_.own.get()) + layout->plan().bytes),
       line_bytes_(layout->plan().line_bytes),
       layout_(std::move(layout)),
@@ -23,6 +24,8 @@ size_t bytes_of(const RegionLabels& labels) {
   for (const auto& piece : labels.parts().insides) bytes += piece->get_deleter().bytes;
   return bytes;
 }
+
+bool has_lengths(const RegionLabels& labels) { return labels.layout().has_lengths(); }
 
 void RegionLabels::keep_line(const Hop& hop, const HopLine& lengths, const map::LinePart& part) const {
   if (part.polyline.size() > UINT16_MAX) return;
@@ -49,10 +52,6 @@ void RegionLabels::keep_lines_of(const RegionLabels& other, uint32_t block) cons
     const uint32_t at = std::atomic_ref{slots[i]}.load(std::memory_order_acquire);
     if (at == 0) [[likely]]
       continue;
-    if (at >= kLengthOnly) {
-      slots_of(own)[i] = at;
-      continue;
-    }
     const auto* const line = reinterpret_cast<const HopLine*>(other.lines_ + at);
     keep_line({.block = &own, .entry = i / exits, .exit = i % exits}, *line, line->part());
   }

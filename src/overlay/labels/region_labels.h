@@ -6,6 +6,7 @@
 
 #include "map/geometry.h"
 #include "overlay/labels.h"
+#include "overlay/labels/block_lengths.h"
 #include "overlay/labels/blocks.h"
 #include "overlay/labels/label_kernels.h"
 
@@ -55,6 +56,7 @@ class RegionLabels {
 
   const Blocks& blocks() const { return parts_.blocks; }
   const LabelParts& parts() const { return parts_; }
+  const LabelLayout& layout() const { return *layout_; }
   const RegionCosts& costs() const { return *costs_; }
   // Those of the region's costs.
   const uint32_t* words() const { return words_; }
@@ -78,31 +80,28 @@ class RegionLabels {
            size_t{place} * block.boundary[by];
   }
 
+  // These three are only for a layout that has lengths.
+  const BlockPlan::Inside& inside_of(const Block& block) const { return insides_[&block - blocks().blocks]; }
+  BlockLengths lengths(const Block& block) const {
+    const BlockPlan::Inside& inside = inside_of(block);
+    return {bytes_ + block.through() + inside.first_length(), inside.lengths};
+  }
+  const LeafLengths& lengths_of(const BlockLeaf& leaf) const {
+    return lengths(blocks().blocks[leaf.block]).leaves()[&leaf - blocks().leaves - insides_[leaf.block].leaves.first];
+  }
+
   // Null unless it has been kept.
   const HopLine* find_line(const Hop& hop) const {
     const uint32_t at = std::atomic_ref{slot_of(hop)}.load(std::memory_order_acquire);
-    return at == 0 || at >= kLengthOnly ? nullptr : reinterpret_cast<const HopLine*>(lines_ + at);
-  }
-  // Nothing unless it or the hop's line has been kept.
-  std::optional<uint32_t> find_length_cm(const Hop& hop) const {
-    const uint32_t slot = std::atomic_ref{slot_of(hop)}.load(std::memory_order_acquire);
-    if (slot == 0) return std::nullopt;
-    return slot >= kLengthOnly ? slot - kLengthOnly : reinterpret_cast<const HopLine*>(lines_ + slot)->length_cm;
+    return at == 0 ? nullptr : reinterpret_cast<const HopLine*>(lines_ + at);
   }
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
   // Does nothing once the memory for lines is used up, or for a huge line.
   void keep_line(const Hop& hop, const HopLine& lengths, const map::LinePart& part) const;
-  void keep_length(const Hop& hop, uint64_t length_cm) const {
-    uint32_t empty = 0;
-    if (length_cm < kLengthOnly) std::atomic_ref{slot_of(hop)}.compare_exchange_strong(empty, kLengthOnly + length_cm);
-  }
   // From labels of the same layout, in which that block has the same weights.
   void keep_lines_of(const RegionLabels& other, uint32_t block) const;
 
  private:
-  // A slot holds where its line starts, or this plus the hop's length.
-  static constexpr uint32_t kLengthOnly = 1U << 31;
-
   uint32_t* slots_of(const Block& block) const { return reinterpret_cast<uint32_t*>(bytes_ + block.slots()); }
   uint32_t& slot_of(const Hop& hop) const {
     return slots_of(*hop.block)[hop.entry * hop.block->boundary[kExits] + hop.exit];
@@ -111,6 +110,7 @@ class RegionLabels {
   LabelParts parts_;
   const uint32_t* words_;
   uint8_t* bytes_;
+  const BlockPlan::Inside* insides_;
   uint8_t* lines_;
   size_t line_bytes_;
   std::shared_ptr<const LabelLayout> layout_;

@@ -177,6 +177,11 @@ FanSearch::Visit* FanSearch::reach_child(const Costs& costs, Visit& visit, Side 
   return child;
 }
 
+[[gnu::flatten]] FanSearch::Visit* FanSearch::descend_into(const Costs& costs, Visit& visit, Side side) {
+  add_child(visit, side);
+  return reach_child(costs, visit, side);
+}
+
 bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->is_large; }
 
 void FanSearch::find_nearest(Visit& visit) const {

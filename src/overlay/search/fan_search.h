@@ -60,6 +60,8 @@ class FanSearch {
   // region the second gives the root of its own tree, or null if it is not held.
   void open_child(Visit& visit, Side side);
   Visit* reach_child(const Costs& costs, Visit& visit, Side side);
+  // Both at once, for a child whose lines are on their way.
+  Visit* descend_into(const Costs& costs, Visit& visit, Side side);
 
  private:
   std::span<Foot> list_feet(const Costs& costs);

@@ -22,6 +22,8 @@ class MatrixJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
+  // Asked for or not.
+  size_t pairs_measured() const { return measures_ ? matrix_.times_ms.size() : 0; }
   // Its searches keep no paths, so these are the stale places that a path of that length could pass.
   std::span<const Coordinate> places_passed() const { return passed_; }
   void append_places(std::vector<Coordinate>& places) const {

@@ -43,7 +43,7 @@ class Replier {
       return response;
     }
     if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
-      staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
+      staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(job));
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails(request));
@@ -88,8 +88,8 @@ class Replier {
     if constexpr (requires { request.position(); }) check("position", request.position());
   }
 
-  static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
-  static size_t distances_in(const auto& /*response*/) { return 0; }
+  static size_t distances_in(const MatrixJob& job) { return job.pairs_measured(); }
+  static size_t distances_in(const auto& /*job*/) { return 0; }
   static Error lack_of_profile(const Staged& staged, const std::string& name);
   void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
 

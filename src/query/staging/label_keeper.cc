@@ -10,6 +10,8 @@ namespace kestrel::query {
 namespace {
 
 constexpr std::chrono::duration<double> kLabellingASegment = 25ns;
+// Lengths are made only for the blocks that have changed, which is about a third.
+constexpr std::chrono::duration<double> kMeasuringASegment = 15ns;
 // Calls come and go, and a region's first labels must fault their memory in, which costs as much as five more.
 constexpr double kGainToStart = 1.75;
 constexpr double kGainToKeep = 0.6;
@@ -29,7 +31,7 @@ uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
 
 bool LabelKeeper::make_way_for(uint64_t held_segments) {
   uint64_t bytes = 0;
-  for (const Region& region : regions_) bytes += region.layout ? region.bytes.value_or(0) : 0;
+  for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
   // For the few seconds until label() chooses fewer, the pages of the map can give way.
   if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments) * 3 / 2)
     return false;
@@ -47,6 +49,8 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
     if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;
     // New barriers need labels made from nothing, which a closure should not wait for.
     if (&last->regions[id]->layout() != &costs.regions[id]->layout()) continue;
+    // So do lengths that come or go.
+    if (has_lengths(*last->labels[id]) != regions_[id].layout->has_lengths()) continue;
     if (last->regions[id] == costs.regions[id]) {
       costs.labels[id] = last->labels[id];
     } else if (!is_late || !is_late()) {
@@ -58,7 +62,9 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
 
 void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous) {
   costs.labels[id] = make_labels(regions_[id].layout, costs.regions[id], previous);
-  regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));
+  const overlay::LabelLayout& layout = *regions_[id].layout;
+  regions_[id].bytes =
+      room_for(layout, bytes_of(*costs.labels[id]) - (layout.has_lengths() ? layout.length_bytes() : 0));
 }
 
 // Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling. A node that is late
@@ -73,11 +79,29 @@ void LabelKeeper::weigh_calls(const map::Map& map, Instant now) {
   const double periods = std::max(1.0, seconds / to_seconds(timers::kSnapshotPeriod));
   const double kept = std::exp(-seconds / to_seconds(kGainMemory));
   for (const RegionId id : map.regions()) {
-    const double gain =
-        demand_->take(id) / (periods * kLabellingASegment * std::max(1U, map.region(id).segments.size()));
-    // It rises at once, and falls over a few snapshots.
-    regions_[id].gain = std::max(gain, std::lerp(gain, regions_[id].gain, kept));
+    const auto weigh = [&](double& known, Duration saved, std::chrono::duration<double> a_segment) {
+      const double gain = saved / (periods * a_segment * std::max(1U, map.region(id).segments.size()));
+      // It rises at once, and falls over a few snapshots.
+      known = std::max(gain, std::lerp(gain, known, kept));
+    };
+    weigh(regions_[id].gain, demand_->take(id), kLabellingASegment);
+    weigh(regions_[id].gain_by_lengths, demand_->take_for_lengths(id), kMeasuringASegment);
   }
+}
+
+void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, uint64_t left_bytes) {
+  const bool lengths_repay = gain_by_lengths >= (layout && layout->has_lengths() ? kGainToKeep : kGainToStart);
+  const auto wants_lengths = [&] { return lengths_repay && bytes.value_or(0) + length_bytes < left_bytes; };
+  const auto make = [&] {
+    layout = std::make_shared<const overlay::LabelLayout>(cells, overlay::LabelLayout::kBlockSegments, wants_lengths());
+  };
+  if (!layout || layout->layout() != cells) {
+    make();
+    bytes = room_for(*layout, layout->most_label_bytes());
+    length_bytes = 2 * layout->length_bytes();
+    is_unfit = !layout->is_worth_labelling();
+  }
+  if (layout->has_lengths() != wants_lengths()) make();
 }
 
 std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes) {
@@ -95,17 +119,13 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
     Region& region = regions_[id];
     const bool is_wanted =
         costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < left_bytes;
-    if (is_wanted && (!region.layout || region.layout->layout() != costs.regions[id]->shared_layout())) {
-      region.layout = std::make_shared<const overlay::LabelLayout>(costs.regions[id]->shared_layout());
-      region.bytes = room_for(*region.layout, region.layout->most_label_bytes());
-      region.is_unfit = !region.layout->is_worth_labelling();
-    }
+    if (is_wanted) region.lay_out(costs.regions[id]->shared_layout(), left_bytes);
     if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
       without_room += costs.regions[id] && merit(id) >= 1 && !region.is_unfit;
       region.layout = nullptr;
       continue;
     }
-    left_bytes -= *region.bytes;
+    left_bytes -= region.bytes_in_all();
     chosen.push_back(id);
   }
   if (std::exchange(without_room_, without_room) != without_room || chosen.size() != chosen_.size())

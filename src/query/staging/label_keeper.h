@@ -18,15 +18,20 @@ class LabelDemand {
   // Threads add only one call in so many, so that they seldom share a cache line.
   static constexpr uint32_t kSampling = 16;
 
-  explicit LabelDemand(size_t regions) : saved_us_(regions) {}
+  explicit LabelDemand(size_t regions) : saved_us_(regions), saved_by_lengths_us_(regions) {}
 
-  // `distances` is how many the call asked for.
+  // `distances` is how many the call measured.
   void add_sample(RegionId region, size_t points, size_t distances = 0) {
     const size_t for_distances = distances < std::min(points, kMostPoints) ? kSavedUsADistance * distances : 0;
     saved_us_[region.value].fetch_add(kSampling * (kSavedUs + std::min(points, kMostPoints) * 2 / 3 + for_distances),
                                       std::memory_order_relaxed);
+    saved_by_lengths_us_[region.value].fetch_add(kSampling * for_distances, std::memory_order_relaxed);
   }
   Duration take(RegionId region) { return std::chrono::microseconds{saved_us_[region.value].exchange(0)}; }
+  // The part of that which needs lengths.
+  Duration take_for_lengths(RegionId region) {
+    return std::chrono::microseconds{saved_by_lengths_us_[region.value].exchange(0)};
+  }
 
  private:
   static constexpr size_t kSavedUs = 12;
@@ -35,6 +40,7 @@ class LabelDemand {
   static constexpr size_t kMostPoints = 60;
 
   std::vector<std::atomic<int64_t>> saved_us_;
+  std::vector<std::atomic<int64_t>> saved_by_lengths_us_;
 };
 
 // Decides which regions get block labels, and makes them: those whose calls repay the work, the most rewarding first,
@@ -65,12 +71,19 @@ class LabelKeeper {
 
  private:
   struct Region {
+    // Gives it a layout for these cells, with lengths if they repay their work and fit too.
+    void lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, uint64_t left_bytes);
+    uint64_t bytes_in_all() const { return bytes.value_or(0) + (layout->has_lengths() ? length_bytes : 0); }
+
     // What labels save as a multiple of what they cost.
     double gain = 0;
+    double gain_by_lengths = 0;
     // Null unless it is labelled.
     std::shared_ptr<const overlay::LabelLayout> layout;
     // Of its labels and their layout, once that has been made. Before the first labels it is an upper bound.
     std::optional<uint64_t> bytes;
+    // What lengths add to that.
+    uint64_t length_bytes = 0;
     bool is_unfit = false;
   };
 

@@ -1,0 +1,351 @@
+// The times are known already, so the steps of the fastest ways are those that use up exactly their time. Lengths are
+// carried back along these: first within each leaf, and then from leaf to leaf.
+#include "overlay/labels/block_lengths.h"
+
+#include "base/dispatch.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "overlay/labels/make_lengths.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "overlay/labels/making_lanes.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace kestrel::overlay::kernels::HWY_NAMESPACE {
+namespace {
+
+// Sums of lengths also count, in their high bits, the steps that use up exactly the time.
+constexpr uint32_t kUnknown = 1U << 25;
+constexpr uint32_t kOneStep = 1U << 26;
+static_assert(2 * kFar < kUnknown);
+
+// Four steps onto consecutive vertices.
+struct FourSteps {
+  uint32_t first_to;
+  const uint32_t* times;
+  // Each is at most kFar, plus kOneStep.
+  const uint32_t* lengths;
+};
+
+// The lengths from each vertex of a graph to a vector of ends.
+class LengthCarrier {
+ public:
+  // Has Fork::kWays spare vertices, which no step reaches in time.
+  HWY_INLINE LengthCarrier(uint32_t vertices, Arena& arena)
+      : vertices_(arena.take<Vertex>(vertices + Fork::kWays)),
+        waiting_(arena.take<uint32_t>(2 * vertices + 2)),
+        count_(vertices) {
+    std::fill_n(vertices_ + vertices, Fork::kWays, Vertex{hn::Set(kTag, kNoPath), hn::Zero(kTag)});
+  }
+
+  HWY_INLINE void start(uint32_t vertex, Vector times) {
+    vertices_[vertex] = {times, hn::IfThenZeroElse(hn::Eq(times, hn::Zero(kTag)), hn::Set(kTag, kUnknown))};
+  }
+
+  // Takes the vertices that have steps, and calls list_steps(vertex, take) for take(FourSteps). Each sweep keeps those
+  // that still wait for a length, in reverse. Every step takes time, so none waits for ever.
+  HWY_INLINE void settle(std::span<const uint32_t> order, const auto& list_steps) {
+    for (uint32_t sweep = 0; !order.empty(); ++sweep) {
+      KESTREL_CHECK(sweep <= count_);
+      uint32_t *const end = waiting_ + (1 + sweep % 2) * (count_ + 1), *kept = end;
+      for (const uint32_t vertex : order) {
+        kept[-1] = vertex;
+        kept -= measure(vertex, list_steps) ? 0 : 1;
+      }
+      order = {kept, end};
+    }
+  }
+
+  // For a vertex that no step leads to, whose times are not known.
+  HWY_INLINE Vector least_time(uint32_t vertex, const auto& list_steps) const {
+    Vector least = hn::Set(kTag, kNoPath);
+    list_steps(vertex, [&](FourSteps steps) HWY_ATTR {
+#pragma GCC unroll 4
+      for (uint32_t i = 0; i < Fork::kWays; ++i)
+        least = hn::Min(least, vertices_[steps.first_to + i].times + hn::Set(kTag, steps.times[i]));
+    });
+    return least;
+  }
+
+  // Returns whether all its lengths are now known.
+  HWY_INLINE bool measure(uint32_t vertex, const auto& list_steps) {
+    const Vector own = vertices_[vertex].times;
+    Vector sums = hn::Zero(kTag);
+    list_steps(vertex, [&](FourSteps steps) HWY_ATTR {
+      const Vertex* const to = vertices_ + steps.first_to;
+      Vector each[Fork::kWays];
+#pragma GCC unroll 4
+      for (uint32_t i = 0; i < Fork::kWays; ++i) {
+        each[i] = hn::IfThenElseZero(hn::Eq(to[i].times + hn::Set(kTag, steps.times[i]), own),
+                                     to[i].lengths + hn::Set(kTag, steps.lengths[i]));
+      }
+      sums = hn::Min(sums + (each[0] + each[1]) + (each[2] + each[3]), hn::Set(kTag, 2 * kOneStep));
+    });
+    const Mask waits = hn::And(hn::Eq(hn::ShiftRight<25>(sums), hn::Set(kTag, (kOneStep + kUnknown) >> 25)),
+                               is_below(own, hn::Set(kTag, kFar)));
+    vertices_[vertex].lengths =
+        hn::IfThenElse(waits, hn::Set(kTag, kUnknown), hn::Min(sums - hn::Set(kTag, kOneStep), hn::Set(kTag, kFar)));
+    return hn::AllFalse(kTag, waits);
+  }
+
+  HWY_INLINE void store(Scratch out) const {
+    for (uint32_t i = 0; i < count_; ++i) hn::Store(hn::Min(vertices_[i].lengths, hn::Set(kTag, kFar)), kTag, out[i]);
+  }
+
+ private:
+  struct Vertex {
+    Vector times;
+    Vector lengths;
+  };
+
+  Vertex* const vertices_;
+  uint32_t* const waiting_;
+  const uint32_t count_;
+};
+
+HWY_INLINE Scratch take_rows(Shape shape, Arena& arena) {
+  return {arena.take<uint32_t>(shape.rows * whole_lines(shape.columns)), whole_lines(shape.columns)};
+}
+
+HWY_INLINE void store_columns(uint8_t* out, Costs lengths, Shape shape) {
+  for (uint32_t row = 0; row < shape.rows; ++row) out = store_column(out, lengths[row], shape.columns);
+}
+
+// For a leaf's entries, as the steps from gate to gate. Each row is filled up to a multiple of four.
+struct EntrySteps {
+  Scratch times;
+  Scratch lengths;
+};
+
+HWY_INLINE void measure_leaf(uint8_t* bytes, const LeafLengths& places, CellCosts leaf, const map::Map& map,
+                             EntrySteps entries, Arena& arena) {
+  const uint32_t segments = places.segments, vertices = leaf->vertices(), exits = places.exits;
+  const Fork* const forks = leaf->forks;
+  auto* const steps_cm = arena.take<uint32_t>(segments + Fork::kWays);
+  const map::Segment* const own = &map.segment(leaf->segments.first);
+  for (uint32_t i = 0; i < segments; ++i) steps_cm[i] = sooner(own[i].length_cm, kFar) + kOneStep;
+  std::fill_n(steps_cm + segments, Fork::kWays, kOneStep);
+  auto* const fork_ms = arena.take<ForkTimes>(leaf->fork_count);
+  kernels::time_forks(fork_ms, *leaf.cell, leaf.weights());
+  auto* const order = arena.take<uint32_t>(segments + 1);
+  uint32_t* end = order;
+  for (const uint16_t fork : leaf->sweep_order()) {
+    *end = fork;
+    end += fork < segments ? 1 : 0;
+  }
+  const auto list_steps = [=](uint32_t fork, const auto& take) HWY_ATTR {
+    do {
+      take({forks[fork].first_to, fork_ms[fork].data(), steps_cm + forks[fork].first_to});
+    } while (HWY_UNLIKELY((fork = forks[fork].more) != 0));
+  };
+
+  const Scratch lengths = take_rows({vertices, exits}, arena);
+  LengthCarrier carrier{vertices, arena};
+  for (uint32_t first = 0; first < exits; first += kLanes) {
+    const Costs to_exits = leaf.to_exits().from(0, first);
+    for (uint32_t i = 0; i < segments; ++i) carrier.start(i, padded(hn::LoadU(kTag, to_exits[i]), first, exits));
+    for (uint32_t i = segments; i < vertices; ++i) carrier.start(i, hn::Set(kTag, kNoPath));
+    carrier.settle({order, end}, list_steps);
+    for (uint32_t i = segments; i < vertices; ++i) {
+      const Vector times = carrier.least_time(i, list_steps);
+      hn::Store(times, kTag, entries.times[i - segments] + first);
+      carrier.start(i, times);
+      carrier.measure(i, list_steps);
+    }
+    carrier.store(lengths.from(0, first));
+  }
+  store_columns(bytes + places.rows, lengths, {vertices, exits});
+  auto* const entry_times = reinterpret_cast<uint32_t*>(bytes + places.entry_times);
+  for (size_t i = 0; i < vertices - segments; ++i) {
+    for (uint32_t first = 0; first < exits; first += kLanes) {
+      hn::StoreU(hn::Load(kTag, entries.times[i] + first), kTag, entry_times + i * exits + first);
+      hn::Store(hn::Load(kTag, lengths[segments + i] + first) + hn::Set(kTag, kOneStep), kTag,
+                entries.lengths[i] + first);
+    }
+    if (kLanes < Fork::kWays) {
+      for (uint32_t k = exits; k % Fork::kWays != 0; ++k) entries.times[i][k] = kNoPath;
+    }
+  }
+}
+
+HWY_INLINE void measure_gates(uint8_t* out, const BlockLengths& block, Costs through, const EntrySteps* entries,
+                              std::span<const BlockLeaf> leaves, const uint8_t* tables, Arena& arena) {
+  const uint32_t gates = block.shape.gates, exits = block.shape.exits;
+  struct GateSteps {
+    const uint32_t* times;
+    const uint32_t* lengths;
+    uint32_t first_to;
+    uint32_t count;
+  };
+  auto* const steps = arena.take<GateSteps>(gates);
+  auto* const order = arena.take<uint32_t>(gates);
+  uint32_t* end = order;
+  for (uint32_t gate = gates; gate-- > 0;) {
+    const auto [leaf, entry] = block.gates()[gate];
+    if (leaf == Gate::kNoLeaf) continue;
+    const LeafLengths& places = block.leaves()[leaf];
+    steps[gate] = {entries[leaf].times[entry], entries[leaf].lengths[entry], places.first_gate, places.exits};
+    *end++ = gate;
+  }
+  const auto list_steps = [=](uint32_t gate, const auto& take) HWY_ATTR {
+    const auto [times, lengths, first_to, count] = steps[gate];
+    for (uint32_t k = 0; k < count; k += Fork::kWays) take({first_to + k, times + k, lengths + k});
+  };
+
+  const uint32_t block_entries = leaves.empty() ? gates : block.leaves()->first_gate;
+  uint32_t* const inner_end = std::ranges::find_if(order, end, [=](uint32_t gate) { return gate < block_entries; });
+  const Scratch lengths = take_rows({gates, exits}, arena);
+  LengthCarrier carrier{gates, arena};
+  for (uint32_t first = 0; first < exits; first += kLanes) {
+    uint32_t gate = 0;
+    for (; gate < block_entries; ++gate)
+      carrier.start(gate, padded(hn::LoadU(kTag, through[gate] + first), first, exits));
+    for (const BlockLeaf& leaf : leaves) {
+      const Columns table{tables + leaf.table * sizeof(uint32_t) + kLabelBytes * first, exits};
+      for (uint32_t k = 0; k < leaf.exits; ++k)
+        carrier.start(gate++, padded(LabelLoader::inner(table[k], false), first, exits));
+    }
+    carrier.settle({order, inner_end}, list_steps);
+    for (const uint32_t entry : std::span{inner_end, end}) carrier.measure(entry, list_steps);
+    carrier.store(lengths.from(0, first));
+  }
+  store_columns(out, lengths, {gates, exits});
+}
+
+}  // namespace
+
+// `bytes` have the leaves' places and the gates. `through` has a row for each entry, and `tables` are the leaves'.
+[[gnu::flatten]] void measure_block(uint8_t* bytes, LengthsShape shape, std::span<const Cell* const> cells,
+                                    const RegionCosts& costs, Costs through, std::span<const BlockLeaf> leaves,
+                                    const uint8_t* tables, Arena& arena) {
+  const map::Map& map = costs.layout().map();
+  const BlockLengths block{bytes, shape};
+  auto* const entries = arena.take<EntrySteps>(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const CellCosts next{cells[std::min(i + 1, cells.size() - 1)], costs.words()};
+    prefetch_exactly(next->forks, next->fork_count * sizeof(Fork));
+    prefetch_exactly(next.matrices(), matrix_words(*next.cell) * sizeof(uint32_t));
+    prefetch_exactly(&map.segment(next->segments.first), next->segments.size() * sizeof(map::Segment));
+    const Shape rows{cells[i]->boundary[kEntries], cells[i]->boundary[kExits]};
+    entries[i] = {take_rows(rows, arena), take_rows(rows, arena)};
+    const Arena::Mark mark = arena.mark();
+    measure_leaf(bytes, block.leaves()[i], {cells[i], costs.words()}, map, entries[i], arena);
+    arena.rewind(mark);
+  }
+  measure_gates(bytes + shape.table, block, through, entries, leaves, tables, arena);
+}
+
+}  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace kestrel::overlay {
+namespace kernels {
+
+HWY_EXPORT(measure_block);
+static void measure_block(auto&&... arguments) { KESTREL_DISPATCH(measure_block)(arguments...); }
+
+}  // namespace kernels
+
+namespace {
+
+// Those that have segments, in order.
+void for_each_leaf_of(const Cell& block, const auto& use) {
+  const Cell* last = &block;
+  while (last->kind == Cell::kInner) last = &last->child(kRight);
+  for (const Cell& cell : std::span{&block, last + 1}) {
+    if (cell.kind != Cell::kInner && !cell.segments.empty()) use(cell);
+  }
+}
+
+// Where a leaf's entry times start after its rows, and where they end.
+std::pair<size_t, size_t> bytes_of_leaf(const Cell& leaf) {
+  const size_t exits = leaf.boundary[kExits];
+  const size_t row_words = (kLabelBytes * leaf.vertices() * exits + 3) / sizeof(uint32_t);
+  return {row_words * sizeof(uint32_t), (row_words + leaf.boundary[kEntries] * exits) * sizeof(uint32_t)};
+}
+
+// Finds where each gate leads.
+class GateJoiner {
+ public:
+  GateJoiner(Gate* gates, const Cell& block, Arena& arena)
+      : gates_(gates), next_gate_(block.boundary[kEntries]), arena_(arena) {
+    join(block, arena.take<uint32_t>(block.boundary[kExits]), gates);
+  }
+
+ private:
+  // Lists the gates that are a cell's exits, and where its entries lead.
+  void join(const Cell& cell, uint32_t* exits, Gate* entries) {
+    if (cell.kind != Cell::kInner) {
+      const uint16_t leaf = cell.segments.empty() ? Gate::kNoLeaf : next_leaf_++;
+      for (uint32_t i = 0; i < cell.boundary[kExits]; ++i) gates_[exits[i] = next_gate_++] = {};
+      for (uint16_t i = 0; i < cell.boundary[kEntries]; ++i) entries[i] = {leaf, i};
+      return;
+    }
+    auto* const cut_exits = arena_.take<uint32_t>(cell.cut_size());
+    auto* const cut_entries = arena_.take<Gate>(cell.cut_size());
+    for (const Side side : kSides) {
+      const Cell& child = cell.child(side);
+      auto* const own_exits = arena_.take<uint32_t>(child.boundary[kExits]);
+      auto* const own_entries = arena_.take<Gate>(child.boundary[kEntries]);
+      join(child, own_exits, own_entries);
+      hand_up(cell, kExits, side, own_exits, cut_exits, exits);
+      hand_up(cell, kEntries, side, own_entries, cut_entries, entries);
+    }
+    for (uint32_t i = 0; i < cell.cut_size(); ++i) gates_[cut_exits[i]] = cut_entries[i];
+  }
+
+  template <typename T>
+  static void hand_up(const Cell& cell, Boundary by, Side side, const T* below, T* on_cut, T* on_boundary) {
+    const Run cut = cell.cut(by, side), passed = cell.passed(by, side);
+    const uint16_t* const places = cell.child_places(by, side);
+    for (uint32_t i = 0; i < cut.size; ++i) on_cut[cut.first + i] = below[places[i]];
+    for (uint32_t i = 0; i < passed.size; ++i) on_boundary[passed.first + i] = below[places[cut.size + i]];
+  }
+
+  Gate* const gates_;
+  uint32_t next_gate_;
+  uint16_t next_leaf_ = 0;
+  Arena& arena_;
+};
+
+}  // namespace
+
+std::optional<LengthsShape> shape_of_lengths(const Cell& block) {
+  size_t leaves = 0, gates = block.boundary[kEntries], table = 0;
+  for_each_leaf_of(block, [&](const Cell& leaf) {
+    ++leaves;
+    gates += leaf.boundary[kExits];
+    table += bytes_of_leaf(leaf).second;
+  });
+  table += leaves * sizeof(LeafLengths) + gates * sizeof(Gate);
+  if (leaves >= Gate::kNoLeaf || table + kLabelBytes * gates * block.boundary[kExits] > UINT32_MAX) return std::nullopt;
+  return LengthsShape{static_cast<uint32_t>(gates), static_cast<uint32_t>(table), static_cast<uint16_t>(leaves),
+                      block.boundary[kExits]};
+}
+
+void make_lengths(uint8_t* out, const BlockPlan& plan, uint32_t block, const RegionCosts& costs, const uint8_t* inside,
+                  Arena& arena) {
+  const BlockPlan::Inside& own = plan.insides[block];
+  const LengthsShape shape = own.lengths;
+  const Cell& cell = costs.cells()[costs.layout().tree().units[own.units.first].cells.first];
+  const std::span leaves{arena.take<const Cell*>(shape.leaves), shape.leaves};
+  auto* const places = reinterpret_cast<LeafLengths*>(out);
+  uint32_t count = 0, gate = cell.boundary[kEntries];
+  uint32_t at = shape.leaves * sizeof(LeafLengths) + shape.gates * sizeof(Gate);
+  for_each_leaf_of(cell, [&](const Cell& leaf) {
+    const auto [row_bytes, bytes] = bytes_of_leaf(leaf);
+    places[count] = {gate, at, static_cast<uint32_t>(at + row_bytes), static_cast<uint16_t>(leaf.segments.size()),
+                     leaf.boundary[kExits]};
+    leaves[count++] = &leaf;
+    gate += leaf.boundary[kExits];
+    at += bytes;
+  });
+  GateJoiner{reinterpret_cast<Gate*>(places + shape.leaves), cell, arena};
+  kernels::measure_block(out, shape, leaves, costs, kernels::Costs{times_through(costs, own.units.first), shape.exits},
+                         std::span{plan.leaves}.subspan(own.leaves.first, own.leaves.size), inside, arena);
+}
+
+}  // namespace kestrel::overlay
+#endif
