@@ -7,11 +7,12 @@
 
 namespace kestrel::timers {
 
-// The promises. The first three are for the default snapshot period.
+// The promises. The first three are for the default snapshot period, and the first counts from the end of a rest.
 constexpr Duration kStuckLeaderReplacedWithin = 15s;
 constexpr Duration kLostOwnersProbesInSnapshotWithin = 10s;
 constexpr Duration kRecoveredWithin = 20s;
 constexpr Duration kLeaderReplacedWithin = 3s;
+constexpr Duration kOverrideShowsWithin = 10s;
 constexpr Duration kProbeInSnapshotWithin = 120s;
 constexpr Duration kLostFeedRaisesAlertWithin = 120s;
 // An answer that rests on an older feed or jam is marked as degraded.
@@ -32,6 +33,12 @@ constexpr Duration kLeaderSilent = 1s;
 
 constexpr Duration kSnapshotPeriod = 5s;
 constexpr Duration kMaxSnapshotPeriod = 15s;
+// By default, the leader of a large cluster rests for up to this long between periods. Any trouble or order ends the
+// rest.
+constexpr Duration kLongestRest = kMaxSnapshotPeriod - kSnapshotPeriod;
+// How often it looks for orders, and how old its last look may be.
+constexpr Duration kLookPeriod = 500ms;
+constexpr Duration kLookLasts = 3 * kLookPeriod;
 // How long a round waits for a late seal.
 constexpr Duration seal_patience(Duration period) { return period * 3 / 5; }
 // No round waits longer for seals of any map.
@@ -76,7 +83,11 @@ static_assert(leader_patience(kSnapshotPeriod) + kElection + seal_patience(kSnap
 static_assert(kSnapshotPeriod + kDeadAfter + kHeartbeatPeriod + 4 * kLeaderTick + kOwnerStartAllowance <=
               kLostOwnersProbesInSnapshotWithin);
 
-// After a power cut, the owners just miss one round.
+// An override waits no longer during a rest than it does for the end of a period.
+static_assert(kLookLasts + kLeaderTick <= kSnapshotPeriod &&
+              kSnapshotPeriod + kSpreadAllowance <= kOverrideShowsWithin);
+
+// After a power cut, which no rest follows, the owners just miss one round.
 static_assert(kLeaderReplacedWithin + kOwnerStartAllowance + kSnapshotPeriod + seal_patience(kSnapshotPeriod) +
                   kSpreadAllowance <=
               kRecoveredWithin);
@@ -85,6 +96,11 @@ static_assert(kLeaderReplacedWithin + kOwnerStartAllowance + kSnapshotPeriod + s
 // is up, the adopter clears a full backlog, and it just misses a round.
 static_assert(leader_patience(kMaxSnapshotPeriod) + kElection + (2 * kMaxSnapshotPeriod + kRegionPatience) +
                   kMaxTimeToClear + kMaxSnapshotPeriod <=
+              kProbeInSnapshotWithin);
+
+// A rest delays only the first sign of that trouble.
+static_assert(kLongestRest + leader_patience(kSnapshotPeriod) + kElection + (2 * kSnapshotPeriod + kRegionPatience) +
+                  kMaxTimeToClear + kSnapshotPeriod <=
               kProbeInSnapshotWithin);
 
 // Or the owner is stuck, and the adopter is only half as fast.
@@ -101,6 +117,8 @@ static_assert(kRenewalPeriod + kLease <= kSpreadAllowance / 2);
 static_assert(leader_patience(kMaxSnapshotPeriod) + kElection <= kMaxSnapshotPeriod + kOwnersHold);
 
 // The place's time moves once more as its feed falls, and the shipped rules are scraped and evaluated every 10 s.
-static_assert(kStarvedAfter + 2 * kSnapshotPeriod + kSpreadAllowance + 2 * 10s <= kLostFeedRaisesAlertWithin);
+// No rest comes before the snapshot that shows the famine.
+static_assert(kStarvedAfter + kLongestRest + 2 * kSnapshotPeriod + kSpreadAllowance + 2 * 10s <=
+              kLostFeedRaisesAlertWithin);
 
 }  // namespace kestrel::timers

@@ -27,10 +27,10 @@ std::string host_name() {
   return name.data();
 }
 
-void add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help,
-                 Duration most = 24h * 100) {
-  app.add_option_function<double>(
-         name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
+CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help,
+                         Duration most = 24h * 100) {
+  return app.add_option_function<double>(
+                name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
       ->check(between(0.1, to_seconds(most)).description(fmt::format("0.1 to {}", to_seconds(most))))
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
@@ -92,7 +92,9 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
 
 void add_timing(CLI::App& app, node::NodeOptions& node) {
   add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
-              timers::kMaxSnapshotPeriod);
+              timers::kMaxSnapshotPeriod)
+      ->each([&node](const std::string& /*seconds*/) { node.ingest.longest_period = 0s; })
+      ->default_str("5, or up to 15 on a large map");
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
   app.add_option_function<uint32_t>(

@@ -21,6 +21,8 @@ struct DirectoryOptions {
   std::string map_id;
   std::vector<uint32_t> region_segments;
   Duration snapshot_period = timers::kSnapshotPeriod;
+  // The longest that the period may grow to, where staging is dear. With less than the period, that is fixed.
+  Duration longest_period = timers::kMaxSnapshotPeriod;
   std::shared_ptr<const net::ClusterId> cluster = std::make_shared<net::ClusterId>(0);
   FeatureLevel level = kOwnFeatureLevel;
 };

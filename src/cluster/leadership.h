@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "base/clock.h"
+
 namespace kestrel::cluster {
 
 // By node name: true for those that operators have drained under this leader, and false for those taken back.
@@ -23,6 +25,8 @@ inline std::set<std::string> with_drains(std::set<std::string> drained, const Dr
 struct Mandate {
   uint64_t term = 0;
   Drains drains;
+  // The period that suits the query nodes while nothing is amiss.
+  Duration calm_period{0};
 };
 
 // Whether this node is the leader. Every method may be called from any thread.

@@ -25,6 +25,8 @@ struct IngestOptions {
   // The cluster's secret before the one in `credentials`, if that has just been changed.
   std::string previous_secret;
   Duration snapshot_period = timers::kSnapshotPeriod;
+  // As in cluster::DirectoryOptions.
+  Duration longest_period = timers::kMaxSnapshotPeriod;
   store::Budgets budgets;
   // For the regions that this node adopts.
   int threads = 2;

@@ -197,6 +197,9 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   choose(all);
   const uint32_t busiest = busiest_of(all);
   famine_ = find_famine(all, busiest);
+  std::vector<Candidate> later = all;
+  for (Candidate& one : later) one.silent_ms += to_ms(timers::kMaxSnapshotPeriod);
+  may_soon_starve_ = find_famine(later, busiest).places > 0;
   slots_.resize(2 * all.size() + 1);
   for (const Candidate& one : all) newest_ = std::max(newest_, one.as_of.value_or(newest_));
   for (const Candidate& one : all) {

@@ -89,6 +89,8 @@ class PlaceIndex {
   // One of the points with no road nearby that a week in use knows of. Empty too if some week does not list its places.
   std::optional<Coordinate> without_history(std::span<const Coordinate> points) const;
   const Famine& famine() const { return famine_; }
+  // Whether there is a famine, or would be one after the longest period if no more fixes came.
+  bool may_soon_starve() const { return may_soon_starve_; }
 
  private:
   static constexpr uint32_t kUndated = INT32_MAX;
@@ -130,6 +132,7 @@ class PlaceIndex {
   Instant newest_ = Instant::min();
   Instant newest_of_all_ = Instant::min();
   Famine famine_;
+  bool may_soon_starve_ = false;
   // Ascending.
   std::vector<Square> with_old_jam_;
   std::vector<Square> with_history_;

@@ -50,6 +50,8 @@ struct Snapshot {
   Freshness freshness_of(RegionId region) const;
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
+  // How much longer than one period it may be the newest. See publishing/pace.h.
+  Duration rest() const { return std::chrono::milliseconds{manifest.rest_ms()}; }
   size_t regions_sealed_by(std::string_view url) const;
   // Fills `places` and `overdue`. The Bulletin calls it once `freshness` is final.
   void index_places();

@@ -1,6 +1,7 @@
 // How many copies of the map there are, as calls come and go. All times are simulated.
 #include <gmock/gmock.h>
 
+#include "cluster/control/copy_budget.h"
 #include "cluster/simulated_cluster.h"
 
 namespace kestrel::cluster {
@@ -66,6 +67,13 @@ TEST_P(Copies, OfAContinentStayFewWhileItsDowntownMovesAndAZoneIsLost) {
     EXPECT_LT(cluster.copies(), 2.75);
     EXPECT_EQ(cluster.misrouted, 0);
   }
+}
+
+TEST(CalmPeriod, GrowsWithTheMapAndWithWhatEachThreadMustStage) {
+  EXPECT_EQ(period_for({.map_segments = 20e6, .held_segments = 3 * 20e6, .threads = 3 * 8}), 3s);
+  EXPECT_EQ(period_for({.map_segments = 20e6, .held_segments = 3 * 20e6, .threads = 3 * 2}), 10s);
+  EXPECT_EQ(period_for({.map_segments = 119e6, .held_segments = 4 * 119e6, .threads = 12 * 8}), 16s);
+  EXPECT_EQ(period_for({}), 0s);
 }
 
 TEST(CopiesByDemand, TwoZonesMakeThirdCopiesOnlyInALull) {

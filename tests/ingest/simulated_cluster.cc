@@ -268,7 +268,8 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
   options.self.set_role(role);
   options.snapshot_period = period_;
   options.level = level;
-  for (const RegionId region : map().regions()) options.region_segments.push_back(map().region(region).segments.size());
+  for (const RegionId region : map().regions())
+    options.region_segments.push_back(Continent::is_on ? 100'000'000 : map().region(region).segments.size());
   return options;
 }
 

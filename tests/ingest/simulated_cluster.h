@@ -39,6 +39,14 @@ class SimulatedCluster {
     static inline bool is_on = false;
   };
 
+  // While one lives, leaders take each region for as large as a metro, so they rest for as long as they may.
+  struct Continent {
+    Continent() { is_on = true; }
+    ~Continent() { is_on = false; }
+
+    static inline bool is_on = false;
+  };
+
   // One node's workers.
   struct Jobs {
     Duration delay{0};

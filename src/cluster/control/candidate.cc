@@ -56,6 +56,7 @@ bool Candidate::examine_self(const pb::Report& report, size_t ingest_nodes) {
   fit_since_ = is_fit ? std::optional{fit_since_.value_or(now)} : std::nullopt;
 
   stored_term_ = report.stored_term();
+  rest_ = std::chrono::milliseconds{report.rest_ms()};
   if (std::exchange(snapshot_, report.snapshot()) != report.snapshot()) {
     progressed_ = now;
     leaders_tried_ = 0;
@@ -119,7 +120,8 @@ void Candidate::tick() {
     controller_->set_hears_majority(hears_majority_);
     controller_->tick(term_, now);
   }
-  leadership_.set(controller_ ? std::optional{Mandate{term_, controller_->drains()}} : std::nullopt);
+  leadership_.set(controller_ ? std::optional{Mandate{term_, controller_->drains(), controller_->calm_period()}}
+                              : std::nullopt);
 }
 
 void Candidate::defend_term(Instant now) {
@@ -142,7 +144,8 @@ std::string_view Candidate::reason_to_take_over(Instant now) const {
     return "the last one cannot publish";
   }
   const Duration patience =
-      timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff);
+      timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff) +
+      (leaders_tried_ == 0 ? rest_ : 0s);
   return now - std::max(*fit_since_, progressed_) > patience ? "the last one commits no snapshots" : "";
 }
 

@@ -75,6 +75,8 @@ class Candidate {
   uint64_t followed_term_ = 0;
   Instant progressed_;
   int leaders_tried_ = 0;
+  // What that snapshot allows its leader, beyond the period.
+  Duration rest_{0};
 
   net::Scope scope_;
 };

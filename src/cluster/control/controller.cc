@@ -15,6 +15,16 @@ constexpr Duration kLongestGathering = 5s;
 constexpr Duration kPlanPeriod = 100ms;
 constexpr Duration kPlanPeriodForEachNode = 1ms;
 
+StagingLoad staging_load(const Placement& placement, Members living) {
+  StagingLoad load;
+  for (const ReplicaSet& set : placement.replicas()) {
+    load.map_segments += set.segments;
+    load.held_segments += set.segments * static_cast<double>(set.counted());
+  }
+  for (const Member* member : living) load.threads += member->node.role() == pb::QUERY ? member->threads() : 0;
+  return load;
+}
+
 }  // namespace
 
 Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last, Instant now)
@@ -73,6 +83,11 @@ void Controller::plan(Instant now) {
   }
   follow_service();
   maps_.plan(living_, in_service_, !hears_majority_, now);
+  if (const Placement* served = maps_.find(maps_.served())) {
+    const Duration wanted = std::min(period_for(staging_load(*served, living_)), options_.longest_period);
+    if (std::exchange(calm_period_, wanted) != wanted && wanted > options_.snapshot_period)
+      spdlog::info("staging is dear here, so while all is calm, snapshots come every {} s", to_seconds(wanted));
+  }
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
 

@@ -25,6 +25,7 @@ class Controller {
 
   Result<pb::DrainResponse> drain(const pb::DrainRequest& request);
   const Drains& drains() const { return drains_; }
+  Duration calm_period() const { return calm_period_; }
   pb::Status status(Instant now, std::span<const std::string> members = {}) const;
 
  private:
@@ -50,6 +51,7 @@ class Controller {
   // It has lacked that majority at some time since the last plan began.
   bool is_minoritys_plan_ = false;
   std::vector<const Member*> living_;
+  Duration calm_period_{0};
   Instant last_tick_;
   Instant next_plan_;
   // While the cluster is first starting: how many nodes have come, and how long more are waited for.

@@ -18,6 +18,10 @@ constexpr double kSavedShare = 1.0 / 3;
 // That also shortens the call, so this much staging is spent even in an idle cluster.
 constexpr double kFreeCores = 1;
 constexpr size_t kUsualZones = 3;
+// Under a load that repays labels.
+constexpr std::chrono::duration<double> kBusyStagingASegment = 100ns;
+constexpr double kMostStagingShare = 0.1;
+constexpr double kMostCoresForACopy = 0.75;
 
 }  // namespace
 
@@ -28,6 +32,12 @@ double staging_cores(std::span<const double> sizes) {
 
 // The copies themselves have lowered the load by the saved share.
 bool is_worth_keeping(double busy_threads, double staging) { return kSavedShare * busy_threads > staging / 2; }
+
+Duration period_for(const StagingLoad& load) {
+  const double for_nodes = load.held_segments / (kMostStagingShare * std::max(load.threads, 1.0));
+  return std::chrono::round<std::chrono::seconds>(kBusyStagingASegment *
+                                                  std::max(for_nodes, load.map_segments / kMostCoresForACopy));
+}
 
 void CopyBudget::observe(double staging, double busy_threads, Instant now) {
   few_teams_ = std::max(kUsualZones, static_cast<size_t>(kFreeCores / std::max(staging, 1e-6)));

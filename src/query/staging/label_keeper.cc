@@ -41,8 +41,8 @@ bool LabelKeeper::make_way_for(uint64_t held_segments) {
 
 std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
                                                 uint64_t held_segments, Instant now,
-                                                const std::function<bool()>& is_late) {
-  weigh_calls(costs.map(), now);
+                                                const std::function<bool()>& is_late, Duration rest) {
+  weigh_calls(costs.map(), now, timers::kSnapshotPeriod + rest);
   chosen_ = choose(costs, spare_bytes(held_segments));
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   for (const RegionId id : chosen_) {
@@ -69,14 +69,14 @@ void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay
 
 // Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling. A node that is late
 // has had more calls meanwhile, and labels for those would make it later still.
-void LabelKeeper::weigh_calls(const map::Map& map, Instant now) {
+void LabelKeeper::weigh_calls(const map::Map& map, Instant now, Duration period) {
   if (std::exchange(map_id_, map.id()) != map.id()) {
     regions_.assign(map.regions().size(), {});
     demand_ = std::make_shared<LabelDemand>(regions_.size());
   }
   if (now - weighed_ < kShortestSample) return;
   const double seconds = to_seconds(now - std::exchange(weighed_, now));
-  const double periods = std::max(1.0, seconds / to_seconds(timers::kSnapshotPeriod));
+  const double periods = std::max(1.0, seconds / to_seconds(period));
   const double kept = std::exp(-seconds / to_seconds(kGainMemory));
   for (const RegionId id : map.regions()) {
     const auto weigh = [&](double& known, Duration saved, std::chrono::duration<double> a_segment) {

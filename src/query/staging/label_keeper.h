@@ -60,9 +60,10 @@ class LabelKeeper {
 
   // Chooses regions, and fills in `costs.labels` for those that have labels in `last`. That may be null, or else is of
   // the same map. `held_segments` counts those of every map. Calls under these costs are to be counted in what it
-  // returns. It works in the caller's TBB arena, and begins no more regions once the snapshot `is_late`.
+  // returns. It works in the caller's TBB arena, and begins no more regions once the snapshot `is_late`. `rest` is
+  // the snapshot's.
   std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
-                                     Instant now, const std::function<bool()>& is_late = {});
+                                     Instant now, const std::function<bool()>& is_late = {}, Duration rest = 0s);
 
   // The most rewarding first. Those that label() left out can take seconds, so the
   // caller labels them once the snapshot is staged.
@@ -88,7 +89,7 @@ class LabelKeeper {
   };
 
   uint64_t spare_bytes(uint64_t held_segments) const;
-  void weigh_calls(const map::Map& map, Instant now);
+  void weigh_calls(const map::Map& map, Instant now, Duration period);
   std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
   const uint64_t max_segments_;

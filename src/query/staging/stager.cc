@@ -120,7 +120,7 @@ bool Stager::is_in_haste() const {
   const StagedPtr staged = shelf_.newest();
   const snapshot::SnapshotPtr newest = feed_.newest();
   if (!staged || !newest || newest->manifest.map() != staged->snapshot->manifest.map()) return false;
-  const Instant long_ago = BootClock::now() - timers::kRecoveredWithin;
+  const Instant long_ago = BootClock::now() - timers::kRecoveredWithin - staged->snapshot->rest();
   return std::ranges::any_of(staged->regions(), [&](RegionId region) {
     return newest->seal(region).barriers() != staged->snapshot->seal(region).barriers() ||
            staged->snapshot->freshness[region].complete_as_of < long_ago;
@@ -224,8 +224,9 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
   }
-  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now(),
-                              [&] { return BootClock::now() - start > kLongestStaging; });
+  next.demand = labels_.label(
+      next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now(),
+      [&] { return BootClock::now() - start > kLongestStaging; }, snapshot->rest());
   if (const Instant now = BootClock::now(); last != nullptr && now - start > kLongestStaging / 2)
     haste_until_ = now + kHasteFor;
   shelf_.put(std::make_shared<const Staged>(next));

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "snapshot/overrides/calendar_steps.h"
 #include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
 
 namespace kestrel::snapshot {
 namespace {
 
-constexpr Duration kLookPeriod = 500ms;
 // With a shorter period, the next round comes as soon.
 constexpr Duration kShortestPeriod = 2s;
 // Early rounds that a quiet time saves up.
@@ -41,21 +41,29 @@ bool ClosureWatch::take_early_round() {
   return true;
 }
 
+bool ClosureWatch::may_have_news() const { return quiet_at_ < scope_.now() - timers::kLookLasts; }
+
 net::Task<> ClosureWatch::run() {
   while (true) {
-    co_await scope_.sleep(kLookPeriod);
+    co_await scope_.sleep(timers::kLookPeriod);
     const SnapshotPtr newest = bulletin_.newest();
-    if (leadership_.mandate() && newest && lacking_ != newest->id() && scope_.now() >= not_before_) {
+    if (leadership_.mandate() && newest && lacking_ != newest->id() &&
+        (scope_.now() >= not_before_ || newest->rest() > 0s)) {
       co_await look(newest);
     }
   }
 }
 
-// A read that fails costs only the early round.
+// A read that fails costs the early round, and the rest.
 net::Task<> ClosureWatch::look(SnapshotPtr newest) {
   if (skimmed_.id() != newest->id()) skimmed_ = newest->manifest;
   const Result<OrdersRead> read = co_await skim_orders(store_, skimmed_);
-  if (const auto now = calendar_.bounds()) expire_overrides(*skimmed_.mutable_overrides(), now->earliest_ms);
+  const std::optional<Calendar::Bounds> now = calendar_.bounds();
+  if (now && newest->rest() > 0s)
+    undo_calendar_steps(*skimmed_.mutable_overrides(), *now, stamp_from_ms(skimmed_.timeline().noted_stamp_ms()));
+  if (now) expire_overrides(*skimmed_.mutable_overrides(), now->earliest_ms);
+  const bool is_quiet = newest->rest() > 0s && now && read && !read->more && says_the_same(skimmed_, newest->manifest);
+  quiet_at_ = is_quiet ? scope_.now() : Instant::min();
   if (read && !std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides()))) {
     lacking_ = newest->id();
   }

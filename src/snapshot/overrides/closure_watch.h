@@ -18,6 +18,9 @@ class ClosureWatch {
 
   // Whether to start a round now. It says so a few times in a row, and then once in two periods.
   bool take_early_round();
+  // Whether any order may have come since the newest snapshot, or any override may have come to its start or end. It
+  // looks for those only after a snapshot that allows a rest.
+  bool may_have_news() const;
 
  private:
   net::Task<> run();
@@ -32,6 +35,8 @@ class ClosureWatch {
   pb::Manifest skimmed_;
   // The snapshot that was last found to lack a closure.
   std::optional<SnapshotId> lacking_;
+  // When the newest was last found to lack nothing.
+  Instant quiet_at_ = Instant::min();
   Instant not_before_ = Instant::min();
   net::Scope scope_;
 };

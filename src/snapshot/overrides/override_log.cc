@@ -120,6 +120,7 @@ store::Coverage coverage_without(const store::RegionRead& read, std::span<const 
 bool says_the_same(pb::Manifest one, pb::Manifest other) {
   for (pb::Manifest* manifest : {&one, &other}) {
     manifest->clear_id();
+    manifest->clear_rest_ms();
     manifest->mutable_provenance()->clear_drawn_unix_ms();
     manifest->mutable_timeline()->clear_noted_stamp_ms();
     pb::OverrideTable& table = *manifest->mutable_overrides();

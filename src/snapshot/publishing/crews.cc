@@ -146,6 +146,14 @@ bool Crews::note_seal(RegionId region, Worker& worker, bool covers_more, std::op
   return true;
 }
 
+bool Crews::are_settled() const {
+  return std::ranges::all_of(crews_, [](const Crew& crew) {
+    const bool is_adopted = crew.owner.url.empty();
+    return (is_adopted ? crew.adopter : crew.owner).keeps_up && (is_adopted || crew.adopter.url.empty()) &&
+           crew.former.url.empty();
+  });
+}
+
 std::vector<cluster::pb::SlowOwner> Crews::verdicts() const {
   std::vector<cluster::pb::SlowOwner> verdicts;
   for (const RegionId region : crews_.ids()) {

@@ -69,6 +69,8 @@ class Crews {
   bool note_seal(RegionId region, Worker& worker, bool covers_more, std::optional<Instant> complete_as_of,
                  Instant ordered, Instant now);
 
+  // Whether each region has just one worker, who keeps up.
+  bool are_settled() const;
   // The owners that were not getting on when the round began.
   std::vector<cluster::pb::SlowOwner> verdicts() const;
 

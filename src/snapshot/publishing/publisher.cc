@@ -106,6 +106,7 @@ void Publisher::add_to(cluster::pb::Report& report) const {
     for (const Freshness& region : newest->freshness)
       complete = std::min(complete, region.complete_as_of.value_or(now));
     report.set_behind_ms(to_ms(now - complete));
+    report.set_rest_ms(newest->manifest.rest_ms());
     report.set_cluster_level(level_of(newest->manifest));
   }
   const std::lock_guard lock{verdicts_mutex_};
@@ -128,10 +129,9 @@ net::Task<> Publisher::run() {
     levels_.observe(*views_.view(), scope_.now());
     if (!mandate || views_.view()->empty()) {
       stand_down();
-    } else if (scope_.now() >= next_round_ ||
-               (scope_.now() - last_commit_ >= kLeastGap && closures_.take_early_round())) {
+    } else if (is_round_due(*mandate) || (scope_.now() - last_commit_ >= kLeastGap && closures_.take_early_round())) {
       co_await publish_on_schedule(*mandate);
-    } else if (extras_left_ > 0 && scope_.now() - last_commit_ >= kLeastGap && orders_->have_latecomers_arrived()) {
+    } else if (extras_left_ > 0 && scope_.now() - last_commit_ >= kLeastGap && is_extra_due()) {
       --extras_left_;
       co_await publish(*mandate, Kind::kExtra);  // If it fails, the seals go into the next round's.
     }
@@ -142,12 +142,36 @@ void Publisher::stand_down() {
   orders_->reset();
   switcher_.release_orders();
   next_round_ = scope_.now();
+  pace_.note_trouble(scope_.now());
+}
+
+bool Publisher::is_round_due(const cluster::Mandate& mandate) {
+  const Instant now = scope_.now();
+  const SnapshotPtr newest = bulletin_.newest();
+  pace_.aim_at(mandate.calm_period, period_);
+  if (!newest || !orders_->are_calm() || !calendar_.check_agreed() || shows_trouble(*newest)) pace_.note_trouble(now);
+  if (now < next_round_) return false;
+  if (pace_.rest() == 0s) return true;
+  if (orders_->were_late() && now >= next_round_ + timers::seal_patience(period_ + pace_.rest()) - period_) {
+    pace_.note_trouble(now);
+    return true;
+  }
+  const std::set<std::string> drained{newest->manifest.drained().begin(), newest->manifest.drained().end()};
+  return now >= next_round_ + pace_.rest() || closures_.may_have_news() ||
+         cluster::with_drains(drained, mandate.drains) != drained;
+}
+
+// Owners that are only slow would be slower still with no rest. Their seals need not wait for its end, as an extra
+// snapshot has only their regions staged.
+bool Publisher::is_extra_due() const {
+  return orders_->have_latecomers_arrived() || (pace_.rest() > 0s && orders_->were_late() && !orders_->are_late());
 }
 
 net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
   const Instant started = scope_.now();
   const Result<> published = co_await publish(mandate, Kind::kRegular);
   next_round_ = published && !is_behind_ ? started + period_ - timers::kLeaderTick : scope_.now() + kRetryPause;
+  if (!published || is_behind_) pace_.note_trouble(scope_.now());
   extras_left_ = published ? kMostExtras : 0;
   const std::string complaint = published ? "" : published.error().message;
   if (std::exchange(last_complaint_, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
@@ -186,6 +210,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   const SnapshotId id = draw_id(*basis, *accepted, named.foreign, unix_ms, *own_place);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
+  pace_.begin_round(manifest, scope_.now());
   note_provenance(accepted->era, unix_ms, manifest);
   if (level_of(manifest) >= kClusterTimeLevel)
     extend_timeline(time->moment, time->resumed, *manifest.mutable_timeline());

@@ -14,14 +14,15 @@
 #include "snapshot/publishing/announcer.h"
 #include "snapshot/publishing/level_keeper.h"
 #include "snapshot/publishing/map_switcher.h"
+#include "snapshot/publishing/pace.h"
 #include "snapshot/publishing/switch_pause.h"
 #include "store/store_client.h"
 
 namespace kestrel::snapshot {
 
-// Commits a snapshot every period, while this node is the leader. Each manifest carries the leader's term. Two
-// publishers at once are harmless, since the store commits only a manifest that follows all earlier ones, and none of a
-// lower term.
+// Commits a snapshot every period, or after the rest that Pace allows, while this node is the leader. Each manifest
+// carries the leader's term. Two publishers at once are harmless, since the store commits only a manifest that follows
+// all earlier ones, and none of a lower term.
 //
 // Belongs to its loop, apart from the constructor, hurry() and add_to(). Borrows its arguments.
 class Publisher {
@@ -46,7 +47,10 @@ class Publisher {
   void note_committed(const store::ManifestPtr& stored);
   // Brings the next round forward, if this node is the leader.
   void hurry() {
-    scope_.post([this] { next_round_ = scope_.now(); });
+    scope_.post([this] {
+      next_round_ = scope_.now();
+      pace_.note_news();
+    });
   }
   // Adds what the election and the controller need: the highest term in the store, and the verdicts on owners.
   void add_to(cluster::pb::Report& report) const;
@@ -57,6 +61,8 @@ class Publisher {
 
   net::Task<> run();
   void stand_down();
+  bool is_round_due(const cluster::Mandate& mandate);
+  bool is_extra_due() const;
   void share_verdicts();
   net::Task<> publish_on_schedule(const cluster::Mandate& mandate);
   net::Task<Result<>> publish(const cluster::Mandate& mandate, Kind kind);
@@ -86,6 +92,7 @@ class Publisher {
   SwitchPause pause_;
   ClosureWatch closures_;
   LevelKeeper levels_;
+  Pace pace_;
   std::unique_ptr<SealOrders> orders_;
   // Of the newest manifests that this node has seen in the store, or tried to commit.
   std::set<SnapshotId> known_ids_;

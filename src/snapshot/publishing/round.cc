@@ -60,7 +60,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     if (manifest.has_timeline()) *request.mutable_timeline() = manifest.timeline();
     request.set_renamed_stamp_ms(manifest.renamed_stamp_ms());
     request.set_rewrite(blobs_lost.has_value());
-    request.set_hold_ms(to_ms(period + timers::kOwnersHold));
+    request.set_hold_ms(to_ms(period + timers::kOwnersHold) + manifest.rest_ms());
     *request.mutable_selection() = bridge.selection(manifest, region);
     bridge.name_lenders(request);
     request.set_other_map(std::string{other_map});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -55,6 +56,12 @@ class SealOrders {
   // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now; or
   // whether some lacked a change of overrides, and all have it now.
   bool have_latecomers_arrived() const;
+
+  // Whether any region was late for that manifest, and whether any still is.
+  bool were_late() const { return std::ranges::any_of(regions_, &Region::missed); }
+  bool are_late() const { return !std::ranges::all_of(regions_, &Region::delivered); }
+  // Whether every region had its overrides in that manifest, and none is changing hands.
+  bool are_calm() const { return !lacked_overrides_ && crews_.are_settled(); }
 
   std::vector<cluster::pb::SlowOwner> verdicts() const { return crews_.verdicts(); }
   // Forgets everything, as when another node has taken over.

@@ -1,0 +1,41 @@
+// Lets the leader of a large cluster rest between rounds, as every snapshot must be staged by every copy of the map.
+// See journal/snapshot-period.md.
+#pragma once
+
+#include "snapshot/snapshot.h"
+
+namespace kestrel::snapshot {
+
+// A leader of 0.10.0 would take over from one that rests.
+constexpr uint32_t kRestLevel = 3;
+
+// A rest comes on top of the period, and only in calm. So every timer for a failure counts in periods with no rest.
+class Pace {
+ public:
+  // The period that the leader wants while all is calm.
+  void aim_at(Duration calm_period, Duration period) { wanted_ = std::max<Duration>(calm_period - period, 0s); }
+  // Ends the rest, and allows no other for a while.
+  void note_trouble(Instant now) {
+    calm_from_ = now + kCalmFor;
+    rest_ = 0s;
+  }
+  // Ends the rest, as there is something to publish.
+  void note_news() { rest_ = 0s; }
+
+  // Enters the rest that may follow a new manifest, so that the other ingest nodes wait for that long too.
+  void begin_round(pb::Manifest& manifest, Instant now);
+  Duration rest() const { return rest_; }
+
+ private:
+  // Recovery is over by then.
+  static constexpr Duration kCalmFor = timers::kRecoveredWithin;
+
+  Duration wanted_{0};
+  Duration rest_{0};
+  Instant calm_from_ = Instant::max();
+};
+
+// Whether the snapshot may degrade answers, or has left work for the next.
+bool shows_trouble(const Snapshot& snapshot);
+
+}  // namespace kestrel::snapshot
