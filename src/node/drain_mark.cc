@@ -10,7 +10,6 @@ namespace kestrel::node {
 namespace {
 
 constexpr std::string_view kFile = "drained";
-constexpr Duration kLookEvery = 50ms;
 
 std::string name_in(const std::filesystem::path& file) {
   std::string name;
@@ -26,9 +25,9 @@ DrainMark::DrainMark(const std::filesystem::path& folder, cluster::Directory& di
   directory.add_reporter([this](cluster::pb::Report& report) {
     if (is_drained_) report.add_drained(name_);
   });
-  thread_ = std::jthread{[this, &directory](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(kLookEvery)) follow(*directory.view());
-  }};
+  const auto look = [this, &directory] { thread_.loop().post([this, &directory] { follow(*directory.view()); }); };
+  directory.on_change([look](const cluster::ViewPtr&) { look(); });
+  look();
 }
 
 void DrainMark::follow(const cluster::ClusterView& view) {

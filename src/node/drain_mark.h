@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <filesystem>
-#include <thread>
 
 #include "cluster/directory.h"
+#include "net/loop_thread.h"
 
 namespace kestrel::node {
 
@@ -20,7 +20,8 @@ class DrainMark {
   const std::filesystem::path file_;
   const std::string name_;
   std::atomic<bool> is_drained_;
-  std::jthread thread_;
+  // The disk may be slow, and must not hold up the directory.
+  net::LoopThread thread_{"drain-mark"};
 };
 
 }  // namespace kestrel::node

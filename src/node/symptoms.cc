@@ -13,7 +13,11 @@ namespace {
 // A container's CPU quota stops all of its threads for the rest of each 100 ms.
 constexpr Duration kNap = 25ms;
 constexpr Duration kLeastStall = 30ms;
-constexpr int kNapsInACount = 20;
+constexpr Duration kCountPeriod = 500ms;
+// A node with so little to do has not met its quota, unless a nap ends late. Until then it wakes less often.
+constexpr double kMostIdleCores = 0.1;
+constexpr Duration kIdleNap = 170ms;
+constexpr Duration kAlertAfterStall = 10s;
 
 void read_tcp_counts(std::istream& snmp, cluster::pb::Symptoms& symptoms) {
   std::string heading;
@@ -29,15 +33,28 @@ void read_tcp_counts(std::istream& snmp, cluster::pb::Symptoms& symptoms) {
 
 Duration starvation(Duration waited, Duration used) { return waited > 3 * used ? waited : 0s; }
 
-SymptomCounter::SymptomCounter()
-    : watcher_([this](const std::stop_token& stop) {
-        for (int64_t nap = 1; !stop.stop_requested(); ++nap) {
-          const Instant due = BootClock::now() + kNap;
-          std::this_thread::sleep_for(kNap);
-          if (BootClock::now() > due + kLeastStall) ++stalls_;
-          if (nap % kNapsInACount == 0) count_starvation();
-        }
-      }) {}
+SymptomCounter::SymptomCounter() : watcher_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+void SymptomCounter::watch(const std::stop_token& stop) {
+  Instant counted = BootClock::now();
+  Instant alert_until = counted;
+  while (!stop.stop_requested()) {
+    const Instant start = BootClock::now();
+    const Duration nap = start < alert_until ? kNap : kIdleNap;
+    std::this_thread::sleep_for(nap);
+    const Instant now = BootClock::now();
+    if (now > start + nap + kLeastStall) {
+      ++stalls_;
+      alert_until = now + kAlertAfterStall;
+    }
+    if (now - counted < kCountPeriod) continue;
+    const Duration used_before = std::exchange(used_, from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC));
+    const Duration used = used_ - used_before;
+    if (used > kMostIdleCores * (now - std::exchange(counted, now)))
+      alert_until = std::max(alert_until, now + 2 * kCountPeriod);
+    count_starvation(used);
+  }
+}
 
 void SymptomCounter::watch_this_thread() {
   const std::scoped_lock lock{mutex_};
@@ -45,7 +62,7 @@ void SymptomCounter::watch_this_thread() {
 }
 
 // A fair scheduler wakes a napping thread on time however crowded its core is, so the naps cannot show this.
-void SymptomCounter::count_starvation() {
+void SymptomCounter::count_starvation(Duration used) {
   const std::scoped_lock lock{mutex_};
   if (accounts_.empty()) return;
   Duration waited{};
@@ -54,11 +71,9 @@ void SymptomCounter::count_starvation() {
     std::ifstream{account} >> ran_ns >> waited_ns;
     waited += std::chrono::nanoseconds{waited_ns};
   }
-  const Duration used = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   const int64_t threads = std::ssize(accounts_);
-  starved_ = starved_.load() + starvation((waited - waited_) / threads, (used - used_) / threads);
+  starved_ = starved_.load() + starvation((waited - waited_) / threads, used / threads);
   waited_ = waited;
-  used_ = used;
 }
 
 cluster::pb::Symptoms SymptomCounter::totals() const {

@@ -25,7 +25,9 @@ class SymptomCounter {
   cluster::pb::Symptoms totals() const;
 
  private:
-  void count_starvation();
+  void watch(const std::stop_token& stop);
+  // Takes the time that the process has had since the last count.
+  void count_starvation(Duration used);
 
   std::atomic<uint64_t> stalls_{0};
   std::atomic<Duration> starved_{};
