@@ -288,9 +288,8 @@ net::Task<Result<Result<v1::BatchResponse>>> BatchJob::solve() {
   outcome_ = {};
   // Shares that were turned down add to the crossing calls.
   while (has_open_calls() && tools_.scope.now() < deadline) {
-    if (pace_ == Pace::kWindingDown) pace_ = Pace::kOneByOne;
-    const size_t most_lanes = pace_ == Pace::kOneByOne ? 1 : kCrossingCallsAtOnce;
-    const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), most_lanes));
+    lanes_ = std::min(crossing_.size(), kCrossingCallsAtOnce);
+    const std::vector<net::Future<std::monostate>> lanes(lanes_);
     for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
     const std::vector<Share> sent = std::exchange(shares_, {});
     for (const Share& share : sent) {
@@ -311,42 +310,49 @@ net::Task<Result<Result<v1::BatchResponse>>> BatchJob::solve() {
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
-  while (!crossing_.empty() && outcome_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline && goes_on() &&
-         may_wait()) {
+  while (!crossing_.empty() && outcome_ && tools_.scope.now() < deadline && goes_on() && may_wait()) {
     const int call = crossing_.back();
     crossing_.pop_back();
     try {
-      net::Task<> solving =
+      net::Task<bool> solving =
           with_request(request_.calls(call), [this, call](const auto& one) { return solve_crossing_call(call, one); });
-      co_await std::move(solving);
+      const bool is_over = co_await std::move(solving);
+      if (!is_over && lanes_ > 1) break;
     } catch (const std::exception& problem) {
       give_up(problem);
     }
   }
+  --lanes_;
   ended.set({});
 }
 
 template <typename Request>
-net::Task<> BatchJob::solve_crossing_call(int call, const Request& request) {
+net::Task<bool> BatchJob::solve_crossing_call(int call, const Request& request) {
   using Answer = Result<typename Attempt<Request>::Out>;
+  const bool is_alone = lanes_ == 1;
   Attempt<Request> attempt{staged_, request, tools_, for_pieces_};
   Result<Answer> solved = co_await attempt.solve();
   const auto lacks_room = [&] {
     return !solved && solved.error().code == Code::kResourceExhausted && !asks_for_live_costs(request);
   };
   const Instant last_try = std::min(deadline(), tools_.scope.now() + kPatienceForRoom);
-  while (pace_ == Pace::kOneByOne && request_.calls_size() > 1 && !stopped_ && lacks_room()) {
+  while (is_alone && request_.calls_size() > 1 && !stopped_ && lacks_room()) {
     const Duration pause = solved.error().retry_after;
     if (pause <= 0s || tools_.scope.now() + pause >= last_try) break;
     co_await tools_.scope.sleep(pause);
     solved = co_await attempt.solve();
   }
-  if (solved) co_return settle(call, std::move(*solved));
-  if (client::reason_of(solved.error()) == client::pb::Refusal::NEVER_FITS)
-    co_return set_result(for_lack_of_region(solved.error()), result(call));
-  if (!lacks_room() || pace_ == Pace::kOneByOne) co_return note_failure(solved.error());
-  pace_ = Pace::kWindingDown;
-  crossing_.push_back(call);
+  if (solved) {
+    settle(call, std::move(*solved));
+  } else if (client::reason_of(solved.error()) == client::pb::Refusal::NEVER_FITS) {
+    set_result(for_lack_of_region(solved.error()), result(call));
+  } else if (is_alone || !lacks_room()) {
+    note_failure(solved.error());
+  } else {
+    crossing_.push_back(call);
+    co_return false;
+  }
+  co_return true;
 }
 
 void BatchJob::note_failure(const Error& piece) {

@@ -61,8 +61,9 @@ class BatchJob {
   void solve_together(std::span<const int> calls);
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
+  // Gives false if it has handed the call back.
   template <typename Request>
-  net::Task<> solve_crossing_call(int call, const Request& request);
+  net::Task<bool> solve_crossing_call(int call, const Request& request);
   void note_failure(const Error& piece);
 
   StagedPtr staged_;
@@ -80,9 +81,9 @@ class BatchJob {
   std::vector<Share> shares_;
   // Open calls that need a region which is not held or not customized, and that are in no share.
   Indexes crossing_;
-  // Calls that wait together hold their metrics together. Once one has found no room, the rest go one by one.
-  enum class Pace : uint8_t { kTogether, kWindingDown, kOneByOne };
-  Pace pace_ = Pace::kTogether;
+  // The tasks that are working those off. Calls that wait together hold their metrics together, so a lane whose call
+  // finds no room hands it back and ends. Only a lane that is alone waits for room.
+  size_t lanes_ = 0;
   Result<> outcome_;
 };
 
