@@ -5,8 +5,8 @@
 
 #include "client/hedging.h"
 #include "client/methods.h"
-#include "net/broken_off.h"
 #include "net/cluster_id.h"
+#include "net/mishaps.h"
 
 namespace kestrel::client {
 namespace {

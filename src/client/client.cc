@@ -331,9 +331,10 @@ Result<> Client::connect(Duration patience) {
   while (!state_->connected) {
     if (BootClock::now() >= deadline) {
       const std::string& url = state_->options.urls.front();
-      const auto view = state_->workers[0].thread.call(url, cluster::kGetView, {}, 1s);
-      if (!view) return error(view.error().code, "no cluster answers at {}: {}", url, view.error().message);
-      return error(Code::kUnavailable, "the cluster at {} names no node that can be reached from here", url);
+      auto view = state_->workers[0].thread.call(url, cluster::kGetView, {}, 1s);
+      if (view) return error(Code::kUnavailable, "the cluster at {} names no node that can be reached from here", url);
+      view.error().message.insert(0, fmt::format("no cluster answers at {}: ", url));
+      return error_of(view);
     }
     std::this_thread::sleep_for(10ms);
   }

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "net/broken_off.h"
 #include "net/callers.h"
 #include "net/item_limit.h"
 #include "net/json.h"
+#include "net/mishaps.h"
 #include "net/unknown_fields.h"
 
 namespace kestrel::net {

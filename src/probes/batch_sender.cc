@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/tell.h"
+#include "net/mishaps.h"
 
 namespace kestrel::probes {
 namespace {
@@ -28,7 +29,7 @@ Result<> BatchSender::connect() {
     Result<> connected = client_.connect(1s);
     if (connected || client_.knows_nodes()) return {};
     const Error& cause = connected.error();
-    const bool is_set_up_wrongly = !is_transient(cause.code) || cause.message.find(": TLS: ") != std::string::npos;
+    const bool is_set_up_wrongly = !is_transient(cause.code) || net::is_mishap(cause, net::kTlsMismatch);
     if (is_set_up_wrongly || BootClock::now() >= deadline) return connected;
     spdlog::warn("trying again: {}", cause.message);
   }

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/asio/socket_owner.h"
-#include "net/broken_off.h"
+#include "net/mishaps.h"
 
 namespace kestrel::net {
 namespace {
@@ -113,7 +113,9 @@ void ClientConnection::on_end_of_input() {
 void ClientConnection::on_closed(std::string_view reason) {
   for (auto& [number, call] : std::exchange(calls_, {})) {
     const std::string text = fmt::format("cannot reach {}: {}", address_.url(), reason);
-    finish(call, tl::unexpected{has_connected_ ? broken_off(text) : Error{Code::kUnavailable, text}});
+    finish(call, tl::unexpected{has_tls_mismatch() ? mishap(kTlsMismatch, text)
+                                : has_connected_   ? broken_off(text)
+                                                   : Error{Code::kUnavailable, text}});
   }
 }
 

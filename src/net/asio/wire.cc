@@ -81,8 +81,8 @@ void Wire::open(asio::ssl::stream_base::handshake_type side) {
   ErrorCode ignored;
   ignored = socket_.set_option(Tcp::no_delay{true}, ignored);
   const auto begin = [this, self = shared_from_this()](ErrorCode problem) {
-    const bool is_mismatch = problem.category() == asio::error::get_ssl_category();
-    if (problem) return close((is_mismatch ? "TLS: " : "the TLS handshake broke off: ") + problem.message());
+    has_tls_mismatch_ = problem.category() == asio::error::get_ssl_category();
+    if (problem) return close((has_tls_mismatch_ ? "TLS: " : "the TLS handshake broke off: ") + problem.message());
     open_ = true;
     write_now();
     resume_reading();

@@ -82,6 +82,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   bool is_writing() const { return is_write_due_ || is_sending_; }
 
   AsioLoop& loop() const { return loop_; }
+  // Whether TLS itself refused the handshake.
+  bool has_tls_mismatch() const { return has_tls_mismatch_; }
   Socket& socket() { return socket_; }
   // Closing then sends a reset, which drops unsent bytes and frees the port at once.
   void reset_when_closed();
@@ -114,6 +116,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   std::unique_ptr<asio::ssl::stream<Socket&>> tls_;
   bool open_ = false;
   bool closed_ = false;
+  bool has_tls_mismatch_ = false;
   size_t moved_ = 0;
 
   std::string input_;
