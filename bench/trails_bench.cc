@@ -36,10 +36,10 @@ struct Phones {
   double error_m;
   Gives gives;
 };
-constexpr Phones kPhones[] = {{4, Gives::kHeading},     {15, Gives::kHeading},  {30, Gives::kHeading},
-                              {4, Gives::kPlace},       {15, Gives::kSpeed},    {15, Gives::kPlace},
-                              {30, Gives::kSpeed},      {30, Gives::kAccuracy}, {30, Gives::kPlace},
-                              {15, Gives::kWildHeading}};
+constexpr Phones kPhones[] = {{4, Gives::kHeading},  {8, Gives::kHeading},     {15, Gives::kHeading},
+                              {30, Gives::kHeading}, {4, Gives::kPlace},       {15, Gives::kSpeed},
+                              {15, Gives::kPlace},   {30, Gives::kSpeed},      {30, Gives::kAccuracy},
+                              {30, Gives::kPlace},   {15, Gives::kWildHeading}};
 
 // The last of some fixes, with up to `trail` of those before it.
 v1::Point point_of(std::span<const match::Fix> fixes, size_t trail) {

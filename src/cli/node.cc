@@ -1,4 +1,5 @@
 #include "node/node.h"
+#include "query/hint_key.h"
 
 #include <simdjson.h>
 #include <tbb/info.h>
@@ -159,6 +160,7 @@ int run(const Options& options) {
     settings.server.security.allowed_hosts.push_back(value_or_fail(net::Address::parse(advertised)).host);
   settings.server.credentials = options.security.credentials();
   settings.ingest.previous_secret = options.security.previous_secret();
+  query::derive_hint_key(settings.server.security.secret);
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();
   StopSignals stop;

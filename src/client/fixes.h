@@ -74,10 +74,17 @@ inline bool has_past(const v1::Point& point, const map::SnapRule& rule) {
   return !point.trail().empty() || (!point.previous_hint().empty() && rule.has_memories());
 }
 
-// What a point's `previous_hint` remembers. Nothing if that is of no use, or if the point has a trail.
-inline std::optional<match::TrailMemory> memory_before(const map::Map& map, const v1::Point& point) {
-  if (point.previous_hint().empty() || !point.trail().empty() || point.unix_ms() <= 0) return std::nullopt;
-  return match::TrailMemory::read(map, map::memory_in(map, point.previous_hint()));
+// Gives an empty memory what a point's `previous_hint` remembers. False if that is of no use, or the point has a trail.
+inline bool recall(const map::Map& map, const v1::Point& point, match::TrailMemory& memory) {
+  return !point.previous_hint().empty() && point.trail().empty() && point.unix_ms() > 0 &&
+         memory.read(map, map::memory_in(map, point.previous_hint()));
+}
+
+// Moves a memory on to a sound point that has a time, and gives the pin the road and the heading that it shows.
+inline void follow_memory(const map::Map& map, const v1::Point& point, match::TrailMemory& memory, map::Pin& pin) {
+  match::Fix fix = fix_of(point);
+  fix.unix_ms = match::in_ms(fix.unix_ms);
+  pin = match::pin_after(map, memory, fix, pin);
 }
 
 // Gives a point's pin the road and the heading that its trail or its `previous_hint` shows. `memory` gets what the
@@ -88,10 +95,8 @@ inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& 
   if (!point.trail().empty()) {
     pin = match::pin_after(map, fixes_of(point, *pin.rule), pin, memory != nullptr ? &learned : nullptr);
   } else if (point.unix_ms() > 0) {
-    if (std::optional<match::TrailMemory> before = memory_before(map, point)) learned = std::move(*before);
-    match::Fix fix = fix_of(point);
-    fix.unix_ms = match::in_ms(fix.unix_ms);
-    pin = match::pin_after(map, learned, fix, pin);
+    recall(map, point, learned);
+    follow_memory(map, point, learned, pin);
   }
   if (memory != nullptr) *memory = learned.text();
 }

@@ -108,6 +108,11 @@ Pose pose_at(const Map& map, Position position) {
   return {place_at(points, along), heading_between(points[along.index], points[along.index + 1])};
 }
 
+[[gnu::flatten]] Coordinate place_at(const Map& map, Position position) {
+  const SegmentPoints points{map, position.segment};
+  return place_at(points, locate(points, position.offset));
+}
+
 SegmentId opposite_of(const Map& map, SegmentId id) {
   const Segment& segment = map.segment(id);
   for (const SegmentId other : map.leaving(segment.head)) {

@@ -37,6 +37,8 @@ struct Pose {
 };
 
 Pose pose_at(const Map& map, Position position);
+// Its place alone, which takes a third as long.
+Coordinate place_at(const Map& map, Position position);
 
 // The original segment that runs the other way along the same road. Not valid on a one-way road.
 SegmentId opposite_of(const Map& map, SegmentId id);

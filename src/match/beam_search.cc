@@ -173,7 +173,7 @@ Lineage::Way BeamSearch::way_onto(Lineage::Way way, const Piece& last, SegmentId
 }
 
 Spot BeamSearch::spot_at(map::Position position) {
-  if (growing_ != nullptr) growing_->grow_at(graph_.map().segment(position.segment).tail);
+  if (growing_ != nullptr) growing_->grow_along(position.segment);
   return graph_.spot_at(position);
 }
 

@@ -149,9 +149,9 @@ bool Follower::is_at_rest(const Trace& trace, const Fix& fix, const Sighting& si
 // A receiver that stands gives any heading, or else holds its last. One that stays put is of the second kind.
 [[gnu::noinline]] void Follower::trust_held_heading(const Fix& fix, Sighting& sighting) {
   const float before = std::exchange(last_heading_, fix.heading);
-  const bool is_held = sighting.elapsed_s > 0 && std::min(before, fix.heading) > 0 &&
-                       heading_difference(before, fix.heading) < kHeldDegrees;
-  if (!is_held || sighting.speed_m_s > kHeldSpeed) return;
+  const bool is_held = sighting.speed_m_s <= kHeldSpeed && sighting.elapsed_s > 0 &&
+                       std::min(before, fix.heading) > 0 && heading_difference(before, fix.heading) < kHeldDegrees;
+  if (!is_held) return;
   sighting.heading = heading_vector(fix.heading);
   sighting.heading_weight = std::max(sighting.heading_weight, kHeldWeight);
 }

@@ -45,8 +45,7 @@ bool is_straight(const map::SegmentPoints& points, size_t first, size_t last, co
 }
 
 // The longest straight piece from point `at`, which moves to its end.
-Piece cut_piece(const map::Map& map, SegmentId id, size_t& at) {
-  const map::SegmentPoints points{map, id};
+Piece cut_piece(const map::Map& map, SegmentId id, const map::SegmentPoints& points, size_t& at) {
   const Frame frame{points[at], Frame::metres_per_x_at(points[at])};
   const size_t first = at++;
   while (at + 1 < points.size() && at - first < kMaxPointsSkipped && is_straight(points, first, at + 1, frame)) ++at;
@@ -72,22 +71,29 @@ uint32_t turn_code(uint32_t cost_ms) {
   return code;
 }
 
+// Puts a segment's opening piece in its slot, and appends the rest.
+[[gnu::flatten]] void cut_segment(const map::Map& map, SegmentId id, size_t slot, auto& pieces) {
+  const map::SegmentPoints points{map, id};
+  for (size_t point = 0;; slot = pieces.size() - 1) {
+    pieces[slot] = cut_piece(map, id, points, point);
+    if (pieces[slot].ends_segment) return;
+    pieces[slot].first_next = PieceId{pieces.size()};
+    pieces[slot].next_count = 1;
+    pieces.emplace_back();
+  }
+}
+
+void append_slots(const map::Map& map, JunctionId junction, auto& pieces) {
+  for (const SegmentId id : map.leaving(junction)) {
+    if (is_original(map, id)) pieces.emplace_back().segment = id;
+  }
+}
+
 // First the opening piece of each segment that leaves the junction, then the rest of each.
 void append_pieces(const map::Map& map, JunctionId junction, auto& pieces) {
-  size_t opening = pieces.size();
-  for (const SegmentId id : map.leaving(junction)) {
-    if (is_original(map, id)) pieces.emplace_back();
-  }
-  for (const SegmentId id : map.leaving(junction)) {
-    if (!is_original(map, id)) continue;
-    size_t point = 0;
-    pieces[opening] = cut_piece(map, id, point);
-    for (size_t last = opening++; !pieces[last].ends_segment; last = pieces.size() - 1) {
-      pieces[last].first_next = PieceId{pieces.size()};
-      pieces[last].next_count = 1;
-      pieces.push_back(cut_piece(map, id, point));
-    }
-  }
+  size_t slot = pieces.size();
+  append_slots(map, junction, pieces);
+  for (const size_t end = pieces.size(); slot < end; ++slot) cut_segment(map, pieces[slot].segment, slot, pieces);
 }
 
 // The pieces of some junctions, numbered from 0.
@@ -152,42 +158,76 @@ PieceGraph::PieceGraph(const map::Map& map, RegionId region)
     starts.push_back(std::exchange(start, start + run.pieces.size()));
     pieces.emplace_back(run.pieces);
   }
-  for (size_t index = junctions_.size(); const JunctionId junction : rim) rim_first_[junction] = own_first_[index++];
+  for (size_t index = junctions_.size(); const JunctionId junction : rim) rim_first_.add(junction, own_first_[index++]);
   own_first_.resize(junctions_.size());
 
   tbb::parallel_for(size_t{0}, runs.size(), [&](size_t run) {
     for (Piece& piece : runs[run].pieces) {
       piece.first_next.value += starts[run];
-      if (piece.ends_segment) link_turns(piece);
+      if (piece.ends_segment) link_turns(piece, first_leaving(map.segment(piece.segment).head));
     }
   });
   packed_ = PackedPieces{pieces};
 }
 
-void PieceGraph::grow_at(JunctionId junction) {
-  if (rim_first_.try_emplace(junction, pieces_.size()).second) append_pieces(map_, junction, pieces_);
+PieceId PieceGraph::slots_at(JunctionId junction) {
+  if (const PieceId known = rim_first_.of(junction); known.valid()) return known;
+  const PieceId first{pieces_.size()};
+  rim_first_.add(junction, first);
+  append_slots(map_, junction, pieces_);
+  return first;
 }
 
-void PieceGraph::grow_beyond(PieceId last) {
-  grow_at(map_.segment(pieces_[last.value].segment).head);
-  link_turns(pieces_[last.value]);
+[[gnu::flatten]] void PieceGraph::grow_along(SegmentId segment) {
+  size_t slot = slots_at(map_.segment(segment).tail).value;
+  while (pieces_[slot].segment != segment) ++slot;
+  if (pieces_[slot].length_m == 0) cut_segment(map_, segment, slot, pieces_);
 }
 
-void PieceGraph::link_turns(Piece& last) const {
-  const JunctionId head = map_.segment(last.segment).head;
-  const PieceId first = first_leaving(head);
+[[gnu::flatten]] void PieceGraph::grow_beyond(PieceId last) {
+  const SegmentId from = pieces_[last.value].segment;
+  const JunctionId head = map_.segment(from).head;
+  // These are loaded side by side, as each is a miss or two away.
+  prefetch(map_.turns(from).data());
+  const PieceId first = slots_at(head);
+  for (const SegmentId id : map_.leaving(head)) prefetch(map_.points(map_.segment(id).road).data());
+  size_t slot = first.value;
+  for (const SegmentId id : map_.leaving(head)) {
+    if (!is_original(map_, id)) continue;
+    prefetch(&map_.arrays().first_out[map_.segment(id).head.value]);
+    if (pieces_[slot].length_m == 0) cut_segment(map_, id, slot, pieces_);
+    ++slot;
+  }
+  link_turns(pieces_[last.value], first);
+}
+
+void PieceGraph::clear() {
+  pieces_.clear();
+  rim_first_.clear();
+}
+
+// `first` is the first piece that leaves its head.
+void PieceGraph::link_turns(Piece& last, PieceId first) const {
   last.first_next = first.valid() ? first : PieceId{0};
   if (!first.valid()) return;
-  for (const SegmentId id : map_.leaving(head)) {
-    if (!is_original(map_, id) || last.next_count == Piece::kMaxNext) continue;
-    uint32_t code = Piece::kBanned;
-    for (const map::Turn& turn : map_.turns(last.segment)) {
-      if (map_.original_of(turn.to) != id) continue;
-      code = turn_code(turn.cost_ms);
-      if (map::model_of(map_, turn.to) != id) last.enters_restriction = true;
-    }
-    last.turn_codes |= code << (4 * last.next_count++);
+  const IdRange<SegmentId> leaving = map_.leaving(map_.segment(last.segment).head);
+  const auto originals_before = [&](SegmentId end) {
+    uint32_t count = 0;
+    for (const SegmentId id : IdRange<SegmentId>{leaving.first, end}) count += is_original(map_, id) ? 1 : 0;
+    return count;
+  };
+  const uint32_t originals = originals_before(leaving.last);
+  const bool has_copies = originals != leaving.size(), has_seconds = pieces_.empty();
+  last.next_count = std::min(originals, Piece::kMaxNext);
+  uint32_t codes = (uint64_t{1} << 4 * last.next_count) - 1;
+  for (const map::Turn& turn : map_.turns(last.segment)) {
+    const SegmentId onto = has_copies ? map_.original_of(turn.to) : turn.to;
+    const uint32_t choice = has_copies ? originals_before(onto) : leaving.index_of(onto);
+    if (choice >= last.next_count) continue;
+    codes = (codes & ~(Piece::kBanned << 4 * choice)) | (has_seconds ? turn_code(turn.cost_ms) : 0) << 4 * choice;
+    if (has_copies && map::model_of(map_, turn.to) != onto) last.enters_restriction = true;
   }
+  last.turn_codes = codes;
 }
 
 SegmentId PieceGraph::copy_after(SegmentId copy, const Piece& last, SegmentId onto) const {
@@ -200,8 +240,7 @@ SegmentId PieceGraph::copy_after(SegmentId copy, const Piece& last, SegmentId on
 
 PieceId PieceGraph::first_leaving(JunctionId junction) const {
   if (junctions_.contains(junction)) return own_first_[junctions_.index_of(junction)];
-  const auto found = rim_first_.find(junction);
-  return found == rim_first_.end() ? PieceId{} : found->second;
+  return rim_first_.of(junction);
 }
 
 PieceId PieceGraph::first_piece(SegmentId segment) const {
@@ -227,7 +266,7 @@ void PieceGraph::load_ahead(SegmentId segment) const {
   }
 }
 
-Spot PieceGraph::spot_at(map::Position position) const {
+[[gnu::flatten]] Spot PieceGraph::spot_at(map::Position position) const {
   Spot spot{first_piece(position.segment)};
   if (!spot.piece.valid()) return spot;
   spot.along_m = length_m(spot.piece) * static_cast<float>(position.offset) / map::Position::kEnd;

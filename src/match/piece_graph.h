@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <memory>
 #include <set>
-#include <unordered_map>
 #include <vector>
 
 #include "map/map.h"
+#include "match/first_pieces.h"
 #include "match/packed_pieces.h"
 
 namespace kestrel::match {
@@ -29,9 +29,12 @@ class PieceGraph {
   PieceGraph(const map::Map& map, RegionId region);
   explicit PieceGraph(const map::Map& map) : map_(map) {}
 
-  // Add the segments that leave a junction, or that follow a segment's last piece. Pieces keep their ids, but move.
-  void grow_at(JunctionId junction);
+  // Add an original segment, or those that follow a segment's last piece. Pieces keep their ids, but move. Their turns
+  // tell only whether they are banned.
+  void grow_along(SegmentId segment);
   void grow_beyond(PieceId last);
+  // Empties a graph that grows.
+  void clear();
   size_t size() const { return packed_.size() + pieces_.size(); }
 
   const map::Map& map() const { return map_; }
@@ -63,7 +66,9 @@ class PieceGraph {
   PieceId first_leaving(JunctionId junction) const;
   PieceId first_piece(SegmentId segment) const;
   float length_m(PieceId first) const;
-  void link_turns(Piece& last) const;
+  void link_turns(Piece& last, PieceId first) const;
+  // The first of the slots for the opening pieces of a junction's segments. One that is not cut yet has no length.
+  PieceId slots_at(JunctionId junction);
 
   std::unique_ptr<const map::Map> own_map_;
   const map::Map& map_;
@@ -72,7 +77,7 @@ class PieceGraph {
   PackedPieces packed_;
   HugeVector<Piece> pieces_;
   std::vector<PieceId> own_first_;
-  std::unordered_map<JunctionId, PieceId> rim_first_;
+  FirstPieces rim_first_;
 };
 
 }  // namespace kestrel::match

@@ -1,9 +1,12 @@
 #include "match/trail.h"
 
 #include "map/geometry.h"
+#include "map/lines.h"
+#include "map/placing/hints.h"
 #include "map/spare_turns.h"
 #include "match/fifth_rule.h"
 #include "match/follower.h"
+#include "match/tidy.h"
 #include "match/trail_memory.h"
 #include "match/workspace.h"
 
@@ -11,6 +14,9 @@ namespace kestrel::match {
 namespace {
 
 constexpr Breadth kBreadth{.beam = 5, .pieces = 150, .long_gap_s = 0};
+
+// So many pieces stay in a core's own cache. A kept piece that has left it takes as long to load as to cut anew.
+constexpr size_t kMostTrailPieces = 2000;
 
 // GPS error persists, so fixes tell more the further they are apart. Those that are kept get sparser with their age.
 // Without headings it takes more.
@@ -21,8 +27,16 @@ constexpr int64_t kLeastTrailStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
 constexpr int64_t kBlindStepPercentOfAge = 20;
 
-// A car waits once it has stayed this near for this long. In a longer time between fixes it may have been anywhere.
+// So few fixes settle a car that drives with a heading and a GPS this good, unless another road costs less than this.
+constexpr size_t kSettlingFixes = 3;
+constexpr float kSettlingErrorM = 10;
+constexpr float kSettledCost = 4;
+
+// A car waits once it has stayed this near for this long, or nearer if its GPS is good. In a longer time between fixes
+// it may have been anywhere.
 constexpr double kWaitWithinM = 60;
+constexpr double kWaitWithinErrors = 6;
+constexpr double kLeastWaitWithinM = 24;
 constexpr int64_t kArrivalMs = 30'000;
 
 // A trail shows which way a car faces only if the other way costs this much more.
@@ -41,10 +55,46 @@ struct TrailWorkspace {
   EnteredCopies copies;
 };
 
+TrailWorkspace& trail_workspace(const map::Map& map) {
+  TrailWorkspace& workspace = workspace_for<TrailWorkspace>(map);
+  if (workspace.pieces() > kMostTrailPieces) workspace.graph.clear();
+  return workspace;
+}
+
+// In whole steps of a hint's heading. The polynomial is within a step, and the same on every processor.
+float heading_of(Vec direction) {
+  const float east = std::abs(direction.x), north = std::abs(direction.y);
+  const float slope = std::min(east, north) / std::max({east, north, 1e-6F});
+  float degrees = slope * (45 + (1 - slope) * (14.02F + 3.8F * slope));
+  degrees = east > north ? 90 - degrees : degrees;
+  degrees = direction.y < 0 ? 180 - degrees : degrees;
+  degrees = direction.x < 0 ? 360 - degrees : degrees;
+  constexpr int kSteps = 360 / map::kHeadingStep;
+  return static_cast<float>(static_cast<int>(degrees / map::kHeadingStep) % kSteps) * map::kHeadingStep;
+}
+
+bool is_under_way(const Fix& fix) { return fix.speed_m_s >= 0 && !is_standing(fix); }
+
+// The last fix before the car came to where it is. A car that crawls, or drives to and fro, is not there yet. The last
+// release took it to be, and so lost the way that it had come.
+auto last_fix_away(std::span<const Fix> fixes, const map::SnapRule& rule) {
+  double within_m = kWaitWithinM;
+  if (rule.has_memories() && !fixes.empty() && fixes.back().accuracy_m >= 0) {
+    float claims_m = 0;
+    for (const Fix& fix : fixes) claims_m += Receiver::claim_of(fix);
+    within_m = std::clamp<double>(kWaitWithinErrors * claims_m / fixes.size(), kLeastWaitWithinM, kWaitWithinM);
+  }
+  const auto drives = [&](const Fix& fix) { return rule.has_memories() && is_under_way(fix); };
+  return std::find_if(fixes.rbegin(), fixes.rend(), [&](const Fix& fix) {
+    // One speed alone may be an error.
+    return (drives(fix) && &fix != fixes.data() && drives((&fix)[-1])) ||
+           !is_within(fix.place, fixes.back().place, within_m);
+  });
+}
+
 // A car that waits faces as it came. So the last fix is moved up to the start of a long wait, if there is one.
-std::optional<std::vector<Fix>> without_wait(std::span<const Fix> fixes) {
-  const auto is_away = [&](const Fix& fix) { return distance_m(fix.place, fixes.back().place) > kWaitWithinM; };
-  const auto away = std::find_if(fixes.rbegin(), fixes.rend(), is_away);
+std::optional<std::vector<Fix>> without_wait(std::span<const Fix> fixes, const map::SnapRule& rule) {
+  const auto away = last_fix_away(fixes, rule);
   if (away == fixes.rend() || fixes.back().unix_ms - away->unix_ms < 2 * kArrivalMs) return std::nullopt;
   const auto is_gap = [](const Fix& from, const Fix& to) { return to.unix_ms - from.unix_ms > kArrivalMs; };
   if (std::adjacent_find(away.base(), fixes.end(), is_gap) != fixes.end()) return std::nullopt;
@@ -85,7 +135,7 @@ bool has_restricted_copy(const map::Map& map, SegmentId original) {
 std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixes, bool may_start_anew = true,
                                   TrailMemory* memory = nullptr) {
   if (fixes.size() < 2) return {};
-  auto& [graph, follower, copies] = workspace_for<TrailWorkspace>(map);
+  auto& [graph, follower, copies] = trail_workspace(map);
   Trace trace;
   bool is_placed = false;
   for (const Fix& fix : fixes) {
@@ -97,8 +147,31 @@ std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixe
   if (!is_placed) return {};
   std::vector<Whereabouts> places;
   places.reserve(trace.hypotheses().size());
-  for (const Hypothesis& one : trace.hypotheses())
-    places.push_back({graph.position_of(one.spot), one.cost, copies[places.size()]});
+  for (const Hypothesis& one : trace.hypotheses()) places.push_back(whereabouts_of(graph, one, copies[places.size()]));
+  return places;
+}
+
+// Empty unless the last few fixes leave no doubt.
+std::vector<Whereabouts> settled_by_last(const map::Map& map, std::span<const Fix> fixes, TrailMemory* memory) {
+  if (fixes.size() <= kSettlingFixes) return {};
+  const Fix& now = fixes.back();
+  if (now.heading <= 0 || is_standing(now) || Receiver::claim_of(now) > kSettlingErrorM) return {};
+  std::vector<Whereabouts> places = filtered(map, thinned(fixes, kSettlingFixes, 0), true, memory);
+  // Earlier fixes do not tell whether a car is just before a junction or just beyond it.
+  const auto is_rival = [&](const Whereabouts& one) {
+    const map::Segment &best = map.segment(places.front().position.segment), &other = map.segment(one.position.segment);
+    return &best != &other && one.cost < kSettledCost && (best.head == other.tail) == (best.tail == other.head);
+  };
+  if (std::ranges::any_of(places, is_rival)) places.clear();
+  return places;
+}
+
+// Takes fixes whose wait has been shortened.
+std::vector<Whereabouts> places_after(const map::Map& map, std::span<const Fix> fixes, const map::SnapRule& rule,
+                                      TrailMemory* memory) {
+  std::vector<Whereabouts> places;
+  if (rule.has_memories()) places = settled_by_last(map, fixes, memory);
+  if (places.empty()) places = filtered(map, telling_fixes(fixes), true, memory);
   return places;
 }
 
@@ -115,7 +188,7 @@ map::Pin within_restriction(const map::Map& map, std::span<const Fix> fixes, std
   if (pin.rule->version < 5 || !pin.heading || !road.valid() || !has_restricted_copy(map, road)) return pin;
 
   // A few fixes show best where a car is, but it takes all of them to show just how it came through a junction.
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes, *pin.rule);
   std::vector<Fix> all = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
   std::erase_if(all, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
   if (pin.rule->version == 5) {
@@ -132,15 +205,19 @@ map::Pin within_restriction(const map::Map& map, std::span<const Fix> fixes, std
 
 // Moves a memory on to a fix. Returns whether its places are then that fix's, and rest on earlier fixes too.
 bool step(const map::Map& map, TrailMemory& memory, Fix fix) {
-  const int64_t elapsed_ms = fix.unix_ms - memory.unix_ms();
+  int64_t elapsed_ms = fix.unix_ms - memory.unix_ms();
   const bool is_recent = memory.unix_ms() != 0 && std::abs(elapsed_ms) <= kLongestMoveMs;
   const bool is_near = is_recent && is_in_trail(memory.place(), fix.place);
   // A fix that comes late, or one that no car could have got to, must not cost the driver the memory.
-  if (is_recent && (elapsed_ms < 0 || (elapsed_ms == 0 && fix.place != memory.place()))) return false;
+  if (is_recent && (elapsed_ms < 0 || (elapsed_ms == 0 && fix.place != memory.place()))) {
+    if (!memory.follows_late_fix(fix.unix_ms)) return false;
+    elapsed_ms = fix.unix_ms - memory.unix_ms();
+  }
+  memory.forget_late_fix();
   if (is_recent && !is_near && memory.pass_over()) return false;
-  if (!is_near) memory = {};
+  if (!is_near || memory.unix_ms() == 0) memory = {};
 
-  auto& [graph, follower, copies] = workspace_for<TrailWorkspace>(map);
+  auto& [graph, follower, copies] = trail_workspace(map);
   if (elapsed_ms != 0) fix = memory.tidied(fix);
   Trace trace = memory.resume(graph, follower, copies);
   const bool has_past = !trace.hypotheses().empty();
@@ -156,14 +233,21 @@ bool step(const map::Map& map, TrailMemory& memory, Fix fix) {
 
 }  // namespace
 
+bool is_within(Coordinate one, Coordinate other, double limit_m) {
+  constexpr int32_t kFlatUpToY = 800'000'000;
+  const double flat_m = map::Ruler{one, other}.metres(one, other);
+  const bool is_clear = std::abs(flat_m - limit_m) > 0.01 * limit_m && std::abs(one.y) < kFlatUpToY;
+  return (is_clear ? flat_m : distance_m(one, other)) <= limit_m;
+}
+
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  return filtered(map, telling_fixes(shortened ? *shortened : fixes));
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes, map::kSnapRule);
+  return places_after(map, shortened ? *shortened : fixes, map::kSnapRule, nullptr);
 }
 
 map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin, TrailMemory* memory) {
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  const std::vector<Whereabouts> places = filtered(map, telling_fixes(shortened ? *shortened : fixes), true, memory);
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes, *pin.rule);
+  const std::vector<Whereabouts> places = places_after(map, shortened ? *shortened : fixes, *pin.rule, memory);
   pin = within_restriction(map, fixes, places, pin_at(map, places, pin));
   if (memory == nullptr || fixes.empty()) return pin;
   if (memory->unix_ms() == 0) {
@@ -180,7 +264,7 @@ map::Pin pin_after(const map::Map& map, TrailMemory& memory, Fix fix, map::Pin p
   if (!step(map, memory, fix)) return pin;
   const std::span<const Whereabouts> places = memory.places();
   const float furthest_m = std::max(kFurthestFromFixM, kFurthestFromFixErrors * Receiver::claim_of(fix));
-  if (distance_m(map::pose_at(map, places.front().position).place, fix.place) > furthest_m) return pin;
+  if (!is_within(map::place_at(map, places.front().position), fix.place, furthest_m)) return pin;
   pin = pin_at(map, places, pin);
   if (const std::optional<SegmentId> copy = copy_on(pin.road.segment, places); pin.heading && copy && copy->valid())
     pin.road.segment = *copy;
@@ -192,15 +276,18 @@ map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::P
   // Snapping knows when to take a car off roads that join no others.
   if (map.segment(places.front().position.segment).has(map::Segment::kIsland)) return pin;
   pin.road = places.front().position;
-  const SegmentId opposite = map::opposite_of(map, pin.road.segment);
   const auto faces_back = [&](const Whereabouts& one) {
-    return one.position.segment == opposite && one.cost < kFacingCost;
+    return one.cost < kFacingCost && one.position.segment != pin.road.segment &&
+           one.position.segment == map::opposite_of(map, pin.road.segment);
   };
-  double heading = map::pose_at(map, pin.road).heading;
+  const bool is_exact = !pin.rule->has_memories();
+  double heading = is_exact ? map::pose_at(map, pin.road).heading : heading_of(places.front().direction);
   if (std::ranges::any_of(places, faces_back)) {
     if (!pin.heading) return pin;
-    if (heading_difference(heading, *pin.heading) > 90) pin.road = map::turned_round(map, pin.road);
-    heading = map::pose_at(map, pin.road).heading;
+    if (heading_difference(heading, *pin.heading) > 90) {
+      pin.road = map::turned_round(map, pin.road);
+      heading = is_exact ? map::pose_at(map, pin.road).heading : heading_of(-places.front().direction);
+    }
   }
   pin.heading = heading;
   return pin;

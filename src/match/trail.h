@@ -6,6 +6,7 @@
 
 #include "map/placing/snap.h"
 #include "match/fix.h"
+#include "match/vec.h"
 
 namespace kestrel::match {
 
@@ -18,12 +19,17 @@ struct Whereabouts {
   float cost = 0;
   // The segment's copy for the restriction via ways that the driver has entered, if any.
   SegmentId copy;
+  // Of its road there.
+  Vec direction;
 };
+
+// As by distance_m, which it needs only for a close call. It takes a limit of some kilometres at most.
+bool is_within(Coordinate one, Coordinate other, double limit_m);
 
 // No car gets further in the time that a trail counts for. Such a fix is wild, and the roads there are not read.
 inline bool is_in_trail(Coordinate fix, Coordinate driver) {
   constexpr double kLongestTrailM = 6000;
-  return distance_m(fix, driver) <= kLongestTrailM;
+  return is_within(fix, driver, kLongestTrailM);
 }
 
 // Takes fixes whose times rise, of which the last is the driver's now. Likeliest first, and empty if they tell no more

@@ -1,8 +1,10 @@
 #include "match/trail_memory.h"
 
 #include <bit>
+#include <cstring>
 
 #include "map/geometry.h"
+#include "map/loads.h"
 #include "map/paging/pager.h"
 #include "map/placing/digits.h"
 #include "map/placing/hints.h"
@@ -26,35 +28,44 @@ constexpr Scale<2> kErrorScale{0, 500, 0.125F};
 constexpr Scale<2> kErrorRatioScale{0.5F, 6, 1.F / 512};
 constexpr Scale<2> kMetresScale{-255, 255, 0.125F};
 constexpr Scale<1> kCostScale{0, 15.75F, 0.25F};
-// For the logarithm to base 2 of a standard deviation, which is then from 0.5 m to 256 m.
-constexpr Scale<1> kSpreadScale{-1, 8, 1.F / 7};
+constexpr int64_t kLateUnitMs = 32;
+
+// A standard deviation from 0.5 m to 256 m is one digit, with seven steps to each doubling. A float's bits are nearly
+// its logarithm.
+constexpr float kLeastSpreadM = 0.5F;
+constexpr uint32_t kLeastSpreadBits = std::bit_cast<uint32_t>(kLeastSpreadM);
+constexpr uint32_t kSpreadStepBits = (1U << 23) / 7;
+
+constexpr size_t kHeadDigits = 54;
+constexpr size_t kPlaceDigits = 24;
 
 // No hypothesis of a true trace lies further from its fix, and the roads so near a fix are always there.
-constexpr double kFurthestPlaceM = 700;
+constexpr float kFurthestPlaceM = 700;
 
-template <typename T>
-using Bytes = std::array<uint8_t, sizeof(T)>;
-
-class MemoryWriter {
+class MemoryWriter : public map::digits::Writer {
  public:
+  using Writer::Writer;
+
   template <size_t kDigits>
   void real(Scale<kDigits> scale, float value) {
-    const float within = value > scale.least ? std::min(value, scale.most) : scale.least;
-    map::digits::append(text, kDigits, std::lround((within - scale.least) / scale.unit));
+    const float within = std::min(value > scale.least ? value : scale.least, scale.most);
+    number<kDigits>(static_cast<int>((within - (scale.least - scale.unit / 2)) * (1 / scale.unit)));
+  }
+  void spread(float value) {
+    const uint32_t bits = std::bit_cast<uint32_t>(value > kLeastSpreadM ? value : kLeastSpreadM);
+    number<1>(std::min((bits - kLeastSpreadBits + kSpreadStepBits / 2) / kSpreadStepBits, 63U));
   }
   template <size_t kDigits>
   void whole(auto value) {
-    map::digits::append(text, kDigits, static_cast<uint64_t>(value));
+    number<kDigits>(static_cast<uint64_t>(value));
   }
   // For a type of which any bytes are a value.
   template <typename T>
   void bytes(const T& value) {
-    uint64_t number = 0;
-    for (const uint8_t byte : std::bit_cast<Bytes<T>>(value)) number = number << 8 | byte;
-    whole<(8 * sizeof(T) + 5) / 6>(number);
+    uint64_t all = 0;
+    std::memcpy(&all, &value, sizeof value);
+    number<(8 * sizeof(T) + 5) / 6>(all);
   }
-
-  std::string text;
 };
 
 class MemoryReader : public map::digits::Reader {
@@ -63,7 +74,10 @@ class MemoryReader : public map::digits::Reader {
 
   template <size_t kDigits>
   void real(Scale<kDigits> scale, float& value) {
-    value = std::min(scale.least + scale.unit * static_cast<float>(number<kDigits>()), scale.most);
+    value = std::min(scale.least + scale.unit * static_cast<float>(static_cast<int>(number<kDigits>())), scale.most);
+  }
+  void spread(float& value) {
+    value = std::bit_cast<float>(static_cast<uint32_t>(kLeastSpreadBits + number<1>() * kSpreadStepBits));
   }
   template <size_t kDigits, typename T>
   void whole(T& value) {
@@ -71,10 +85,8 @@ class MemoryReader : public map::digits::Reader {
   }
   template <typename T>
   void bytes(T& value) {
-    uint64_t all = number<(8 * sizeof(T) + 5) / 6>();
-    Bytes<T> each;
-    for (size_t at = each.size(); at-- > 0; all >>= 8) each[at] = static_cast<uint8_t>(all);
-    value = std::bit_cast<T>(each);
+    const uint64_t all = number<(8 * sizeof(T) + 5) / 6>();
+    std::memcpy(static_cast<void*>(&value), &all, sizeof value);
   }
 };
 
@@ -87,10 +99,9 @@ struct FactoredBelief {
     const float x = std::sqrt(std::max(belief.xx - square(along_bias.x), kLeastVariance));
     const float xy = (belief.xy - along_bias.x * along_bias.y) / x;
     const float y = std::sqrt(std::max(belief.yy - square(along_bias.y) - square(xy), kLeastVariance));
-    return {belief.bias, along_bias, xy, std::log2(along), std::log2(x), std::log2(y)};
+    return {belief.bias, along_bias, xy, along, x, y};
   }
   Belief belief() const {
-    const float along = std::exp2(log_along), x = std::exp2(log_x), y = std::exp2(log_y);
     return {.bias = bias,
             .along_variance = square(along),
             .along_bias = along_bias * along,
@@ -99,24 +110,28 @@ struct FactoredBelief {
             .yy = square(along_bias.y) + square(xy) + square(y)};
   }
   void visit(auto& field) {
+#pragma GCC unroll 5
     for (float* metres : {&bias.x, &bias.y, &along_bias.x, &along_bias.y, &xy}) field.real(kMetresScale, *metres);
-    for (float* spread : {&log_along, &log_x, &log_y}) field.real(kSpreadScale, *spread);
+#pragma GCC unroll 3
+    for (float* metres : {&along, &x, &y}) field.spread(*metres);
   }
 
   Vec bias;
   Vec along_bias;
   float xy = 0;
-  float log_along = 0;
-  float log_x = 0;
-  float log_y = 0;
+  float along = 0;
+  float x = 0;
+  float y = 0;
 };
 
 // A copy comes soon after its original, so it is written as the difference, and none as 0.
 constexpr size_t kCopyDigits = 2;
 
-bool can_have_led_to(const map::Map& map, Coordinate fix, map::Position at) {
+// A map that is there in part may lack what joins a far road. On a whole map any original can be cut into pieces.
+bool can_be_cut(const map::Map& map, Coordinate fix, map::Position at) {
+  if (map.pager() == nullptr || map.pager()->has_all()) return !map.segment(at.segment).has(map::Segment::kCopy);
   return map::has_road_of(map, at.segment) && !map::is_copy(map, at.segment) &&
-         distance_m(fix, map::pose_at(map, at).place) <= kFurthestPlaceM;
+         is_within(fix, map::place_at(map, at), kFurthestPlaceM + 100);
 }
 
 bool is_restricted_copy_of(const map::Map& map, SegmentId original, SegmentId copy) {
@@ -136,9 +151,9 @@ void add_turned_round(PieceGraph& graph, float cost, Hypotheses& hypotheses, Ent
   if (hypotheses.empty()) return;
   const map::Map& map = graph.map();
   const map::Position at = graph.position_of(hypotheses.front().spot);
-  if (!map::opposite_of(map, at.segment).valid()) return;
   const map::Position back = map::turned_round(map, at);
-  graph.grow_at(map.segment(back.segment).tail);
+  if (!back.segment.valid()) return;
+  graph.grow_along(back.segment);
   Hypothesis turned{graph.spot_at(back), hypotheses.front().belief, cost};
   turned.belief.along_bias = -turned.belief.along_bias;
   const auto rank = std::ranges::count_if(hypotheses, [&](const Hypothesis& one) { return one.cost <= cost; });
@@ -163,54 +178,112 @@ void TrailMemory::visit(auto& memory, auto& field) {
   field.real(kHeadingScale, memory.heading_);
   field.template whole<1>(memory.standing_steps_);
   field.template whole<1>(memory.wild_steps_);
+  field.template whole<2>(memory.late_units_);
 }
 
-std::string TrailMemory::text() const {
+[[gnu::flatten]] std::string TrailMemory::text() const {
   if (trace_.receiver().claimed_m() == 0 || unix_ms() >> 48 != 0) return {};
-  MemoryWriter field;
-  field.text.reserve(64 + 24 * places_.size());
+  std::array<char, kHeadDigits + kMostPlaces * kPlaceDigits> text;
+  MemoryWriter field{text.data()};
   visit(*this, field);
   field.whole<1>((trace_.was_wild_ ? 1 : 0) | (stands_ ? 2 : 0) | (gives_speeds_ ? 4 : 0));
   field.real(kHeadingScale, trace_.motion_.heading_);
   for (size_t rank = 0; rank < places_.size(); ++rank) {
     const Whereabouts& one = places_[rank];
-    map::digits::append(field.text, one.position);
+    field.position(one.position);
     const uint32_t ahead = one.copy.valid() ? one.copy.value - one.position.segment.value : 0;
     field.whole<kCopyDigits>(ahead >> 6 * kCopyDigits == 0 ? ahead : 0);
     field.real(kCostScale, one.cost);
     FactoredBelief::of(beliefs_[rank]).visit(field);
   }
-  return std::move(field.text);
+  KESTREL_CHECK(field.end() == text.data() + kHeadDigits + places_.size() * kPlaceDigits);
+  return {text.data(), field.end()};
 }
 
-std::optional<TrailMemory> TrailMemory::read(const map::Map& map, std::string_view text) {
-  std::optional<TrailMemory> memory{std::in_place};
-  MemoryReader field{text};
-  visit(*memory, field);
-  const uint64_t flags = field.number<1>();
-  memory->trace_.was_wild_ = (flags & 1) != 0;
-  memory->stands_ = (flags & 2) != 0;
-  memory->gives_speeds_ = (flags & 4) != 0;
+[[gnu::flatten]] bool TrailMemory::read(const map::Map& map, std::string_view text) {
+  if (text.size() < kHeadDigits || (text.size() - kHeadDigits) % kPlaceDigits != 0 ||
+      text.size() > kHeadDigits + kMostPlaces * kPlaceDigits)
+    return false;
+  // A reader of a known length needs no checks.
+  MemoryReader head{text.substr(0, kHeadDigits)};
+  visit(*this, head);
+  const uint64_t flags = head.number<1>();
+  trace_.was_wild_ = (flags & 1) != 0;
+  stands_ = (flags & 2) != 0;
+  gives_speeds_ = (flags & 4) != 0;
   float heading = 0;
-  field.real(kHeadingScale, heading);
-  memory->trace_.motion_.heading_ = static_cast<int16_t>(heading);
+  head.real(kHeadingScale, heading);
+  trace_.motion_.heading_ = static_cast<int16_t>(heading);
 
   const IdRange<SegmentId> own = map.segments_of(map.profile());
-  while (field.has_more() && memory->places_.size() < kMostPlaces) {
-    Whereabouts& one = memory->places_.emplace_back();
+  bool is_sound = Coordinate::in_range(place().lon(), place().lat());
+  for (size_t at = kHeadDigits; at < text.size(); at += kPlaceDigits) {
+    MemoryReader field{{text.data() + at, kPlaceDigits}};
+    Whereabouts& one = places_.emplace_back();
     one.position = field.position();
     const uint64_t ahead = field.number<kCopyDigits>();
-    if (!own.contains(one.position.segment) || one.position.segment.value + ahead >= own.last.value)
-      return std::nullopt;
+    is_sound &= own.contains(one.position.segment) && one.position.segment.value + ahead < own.last.value;
     if (ahead != 0) one.copy = SegmentId{one.position.segment.value + ahead};
     field.real(kCostScale, one.cost);
     FactoredBelief factored;
     factored.visit(field);
-    memory->beliefs_.push_back(factored.belief());
+    beliefs_.push_back(factored.belief());
   }
-  const Coordinate place = memory->place();
-  if (!field.is_at_end() || !Coordinate::in_range(place.lon(), place.lat())) return std::nullopt;
-  return memory;
+  if (!is_sound) *this = {};
+  return is_sound;
+}
+
+// Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment.
+[[gnu::flatten]] void TrailMemory::load_ahead(const map::Map& map, std::span<const TrailMemory* const> memories) {
+  const bool is_whole = map.pager() == nullptr || map.pager()->has_all();
+  boost::container::small_vector<SegmentId, 128> segments;
+  for (const TrailMemory* memory : memories) {
+    for (const Whereabouts& one : memory->places_) {
+      if (is_whole || can_be_cut(map, memory->place(), one.position)) segments.push_back(one.position.segment);
+    }
+  }
+  map::Loads loads;
+  const auto round = [&](const auto& add) {
+    for (const SegmentId id : segments) add(id, map.segment(id));
+    loads.start();
+  };
+  const auto add_leaving = [&](JunctionId junction) {
+    const IdRange<SegmentId> leaving = map.leaving(junction);
+    const map::Segment* const all = map.arrays().segments.data();
+    loads.add(all + leaving.first.value);
+    loads.add(reinterpret_cast<const char*>(all + leaving.last.value) - 1);
+  };
+  round([&](SegmentId id, const map::Segment&) {
+    loads.add_segment(map, id);
+    loads.add_place_of_turns(map, id);
+  });
+  round([&](SegmentId id, const map::Segment& segment) {
+    loads.add(&map.arrays().first_out[segment.tail.value]);
+    loads.add(&map.arrays().first_out[segment.head.value]);
+    loads.add(&map.road(segment.road));
+    loads.add(map.turns(id).data());
+  });
+  round([&](SegmentId, const map::Segment& segment) {
+    add_leaving(segment.tail);
+    add_leaving(segment.head);
+    loads.add(map.points(segment.road).data());
+  });
+  round([&](SegmentId, const map::Segment& segment) {
+    for (const SegmentId next : map.leaving(segment.head)) loads.add(&map.road(map.segment(next).road));
+  });
+  round([&](SegmentId, const map::Segment& segment) {
+    for (const SegmentId next : map.leaving(segment.head)) loads.add(map.points(map.segment(next).road).data());
+  });
+}
+
+bool TrailMemory::follows_late_fix(int64_t fix_ms) {
+  const int64_t late_ms = unix_ms() - fix_ms;
+  const int64_t units_before = std::exchange(late_units_, 1 + late_ms / kLateUnitMs);
+  if (units_before <= late_units_) return false;
+  // The late fix is taken to lie halfway between the memory's and this one.
+  const int64_t elapsed_ms = std::min(2 * (units_before - late_units_) * kLateUnitMs, kLongestMoveMs);
+  set_time(std::max<int64_t>(fix_ms - elapsed_ms, 0));
+  return true;
 }
 
 Fix TrailMemory::tidied(Fix fix) {
@@ -229,15 +302,20 @@ Fix TrailMemory::tidied(Fix fix) {
   return fix;
 }
 
-Trace TrailMemory::resume(PieceGraph& graph, Follower& follower, EnteredCopies& copies) const {
+[[gnu::flatten]] Trace TrailMemory::resume(PieceGraph& graph, Follower& follower, EnteredCopies& copies) const {
   const map::Map& map = graph.map();
   Trace trace = trace_;
+  const Frame frame{place(), trace.motion_.metres_per_x_ = Frame::metres_per_x_at(place())};
   copies.clear();
   for (size_t rank = 0; rank < places_.size(); ++rank) {
     const Whereabouts& one = places_[rank];
-    if (!can_have_led_to(map, place(), one.position)) continue;
-    graph.grow_at(map.segment(one.position.segment).tail);
-    trace.hypotheses_.push_back({graph.spot_at(one.position), beliefs_[rank], one.cost});
+    if (!can_be_cut(map, place(), one.position)) continue;
+    graph.grow_along(one.position.segment);
+    const Spot spot = graph.spot_at(one.position);
+    const Piece& piece = graph.at<true>(spot.piece);
+    const Vec off = frame.to_metres(piece.start) + piece.direction() * spot.along_m;
+    if (off.dot(off) > square(kFurthestPlaceM)) continue;
+    trace.hypotheses_.push_back({spot, beliefs_[rank], one.cost});
     copies.push_back(is_restricted_copy_of(map, one.position.segment, one.copy) ? one.copy : SegmentId{});
   }
   const float last_m_s = trace.motion().reported_m_s();
@@ -249,11 +327,11 @@ Trace TrailMemory::resume(PieceGraph& graph, Follower& follower, EnteredCopies& 
   return trace;
 }
 
-void TrailMemory::keep(const PieceGraph& graph, const Trace& trace, const EnteredCopies& copies) {
+[[gnu::flatten]] void TrailMemory::keep(const PieceGraph& graph, const Trace& trace, const EnteredCopies& copies) {
   places_.clear();
   beliefs_.clear();
   for (const Hypothesis& one : trace.hypotheses().first(std::min(trace.hypotheses().size(), kMostPlaces))) {
-    places_.push_back({graph.position_of(one.spot), one.cost, copies[places_.size()]});
+    places_.push_back(whereabouts_of(graph, one, copies[places_.size()]));
     beliefs_.push_back(one.belief);
   }
   trace_ = trace;

@@ -1,7 +1,7 @@
 // What a driver's fixes so far have taught the filter, in a form that travels in a hint. See journal/place.md.
 #pragma once
 
-#include <optional>
+#include <boost/container/static_vector.hpp>
 #include <string>
 #include <string_view>
 
@@ -10,13 +10,22 @@
 
 namespace kestrel::match {
 
+inline Whereabouts whereabouts_of(const PieceGraph& graph, const Hypothesis& one, SegmentId copy) {
+  return {graph.position_of(one.spot), one.cost, copy, graph.at<true>(one.spot.piece).direction()};
+}
+
 class TrailMemory {
  public:
   // The text comes from callers. So whatever it says, every number is brought within the range that the filter can
   // work with, and every segment is one of this profile. No road is read.
-  static std::optional<TrailMemory> read(const map::Map& map, std::string_view text);
+  // It takes an empty memory, and leaves that empty if it returns false.
+  bool read(const map::Map& map, std::string_view text);
   // Its numbers are rounded. Empty if no fix has been heard.
   std::string text() const;
+
+  // Starts to load the roads that the next fixes of some drivers will likely need. Their cache misses overlap. The
+  // roads near each one's place() must be there.
+  static void load_ahead(const map::Map& map, std::span<const TrailMemory* const> memories);
 
   // Of the latest fix that was on a road. The time is 0 if there is none.
   int64_t unix_ms() const { return trace_.motion().unix_ms(); }
@@ -28,6 +37,12 @@ class TrailMemory {
   Fix tidied(Fix fix);
   // For a fix so far off that no road is read for it. False if the one before was a stray too.
   bool pass_over() { return !std::exchange(trace_.was_wild_, true); }
+
+  // For a fix that is no later than the memory. One alone has come late. If it follows another such fix, the phone's
+  // clock has been put back, or the memory's fix was stamped ahead. The memory's time is then put back too, and it
+  // returns true.
+  bool follows_late_fix(int64_t fix_ms);
+  void forget_late_fix() { late_units_ = 0; }
 
   // Readies a follower for the next fix, and gives the trace to go on with. It leaves out places that no fix at
   // place() can have led to, and reads only the roads near there.
@@ -47,8 +62,8 @@ class TrailMemory {
 
   // It has no hypotheses, as those name one thread's pieces.
   Trace trace_;
-  boost::container::small_vector<Whereabouts, kMostPlaces> places_;
-  boost::container::small_vector<Belief, kMostPlaces> beliefs_;
+  boost::container::static_vector<Whereabouts, kMostPlaces> places_;
+  boost::container::static_vector<Belief, kMostPlaces> beliefs_;
   // Of the two latest fixes, as the device gave them. Only the latest is kept in the text.
   float heading_ = Fix::kUnknown;
   float heading_before_ = Fix::kUnknown;
@@ -57,6 +72,8 @@ class TrailMemory {
   // Recent steps to a fix at a standstill, and how many of them turned wildly.
   uint8_t standing_steps_ = 0;
   uint8_t wild_steps_ = 0;
+  // 0 unless the latest fix was late, and otherwise one more than by how much.
+  uint16_t late_units_ = 0;
 };
 
 }  // namespace kestrel::match

@@ -37,8 +37,14 @@ inline Vec heading_vector(float degrees) { return kHeadingVectors[static_cast<in
 // Like Plane, but in single precision and with the scale given, as one is made for every fix.
 class Frame {
  public:
+  // The cosine's series is within 4e-15 up to the poles, and takes a third of the library's time.
   static float metres_per_x_at(Coordinate place) {
-    return static_cast<float>(kMetresPerUnit * std::cos(place.lat() * kRadiansPerDegree));
+    const double radians = place.y * (kRadiansPerDegree / kUnitsPerDegree);
+    const double r2 = radians * radians, r4 = r2 * r2, r8 = r4 * r4;
+    const double low = (1 - r2 * (1 / 2.)) + r4 * (1 / 24. - r2 * (1 / 720.));
+    const double middle = (1 / 40320. - r2 * (1 / 3628800.)) + r4 * (1 / 479001600. - r2 * (1 / 87178291200.));
+    const double high = 1 / 20922789888000. - r2 * (1 / 6402373705728000.);
+    return static_cast<float>(kMetresPerUnit * (low + r8 * (middle + r8 * high)));
   }
 
   Frame() = default;

@@ -8,6 +8,7 @@
 #include "map/paging/pager.h"
 #include "map/placing/hints.h"
 #include "map/placing/waypoints.h"
+#include "query/hint_key.h"
 #include "query/limits.h"
 
 namespace kestrel::query {
@@ -26,7 +27,7 @@ void for_each_point(const CallPoints& call, const auto& visit) {
 }
 
 // Never 0.
-[[gnu::noinline]] uint32_t hash_of_trail(const v1::Point& point) {
+[[gnu::noinline]] uint32_t hash_of_trail(const v1::Point& point, const map::SnapRule& rule) {
   uint64_t hash = 0;
   const auto add = [&](const auto& fix) {
     const auto given = [](bool has, double number) { return has ? number : NAN; };
@@ -42,18 +43,67 @@ void for_each_point(const CallPoints& call, const auto& visit) {
     add(fix);
     hash = hash64(fix.vehicle(), hash);
   }
-  if (point.trail().empty()) hash = hash64(point.previous_hint());
+  // A hint ends with a checksum of all of it.
+  if (const std::string_view hint = point.previous_hint(); point.trail().empty())
+    hash = hash64(hint.substr(hint.size() - std::min(hint.size(), map::kChecksumDigits)));
   add(point);
-  return hash | 1;
+  return (rule.has_memories() ? hash & map::kShortTrailMask : hash) | 1;
 }
+
+// Points of one profile that have a `previous_hint`. They are followed a few at a time, so that their cache misses
+// overlap.
+class Followed {
+ public:
+  explicit Followed(const map::Map& map) : map_(map) {}
+
+  // False if its `previous_hint` is of no use. Otherwise `finish` completes the pin, and the memory unless that is
+  // null.
+  [[gnu::noinline]] bool add(const v1::Point& point, map::Pin& pin, std::string* memory) {
+    if (drivers_.size() == kMostDrivers) finish();
+    Driver& driver = drivers_.emplace_back(point, pin, memory);
+    if (client::recall(map_, point, driver.memory)) return true;
+    drivers_.pop_back();
+    return false;
+  }
+
+  [[gnu::noinline]] void finish() {
+    boost::container::static_vector<const match::TrailMemory*, kMostDrivers> near;
+    for (const Driver& driver : drivers_) {
+      if (match::is_in_trail(driver.memory.place(), driver.pin.place)) near.push_back(&driver.memory);
+    }
+    match::TrailMemory::load_ahead(map_, {near.data(), near.size()});
+    for (Driver& driver : drivers_) {
+      client::follow_memory(map_, driver.point, driver.memory, driver.pin);
+      if (driver.text != nullptr) *driver.text = driver.memory.text();
+    }
+    drivers_.clear();
+  }
+  bool empty() const { return drivers_.empty(); }
+
+ private:
+  // What is loaded for so many fits the first cache.
+  static constexpr size_t kMostDrivers = 16;
+
+  struct Driver {
+    Driver(const v1::Point& of, map::Pin& its_pin, std::string* its_text) : point(of), pin(its_pin), text(its_text) {}
+
+    const v1::Point& point;
+    map::Pin& pin;
+    std::string* text;
+    match::TrailMemory memory;
+  };
+
+  const map::Map& map_;
+  boost::container::static_vector<Driver, kMostDrivers> drivers_;
+};
 
 }  // namespace
 
-map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
+map::Pin Placer::asked_pin(const v1::Point& point, Role role, bool wants_hint) const {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule_;
   pin.starts_under = role == Role::kStart ? &costs_.barriers : nullptr;
-  if (client::has_past(point, rule_)) pin.trail = hash_of_trail(point);
+  if (client::has_past(point, rule_)) pin.trail = wants_hint || !point.hint().empty() ? hash_of_trail(point, rule_) : 1;
   return pin;
 }
 
@@ -61,7 +111,7 @@ map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
                                         std::string* memory) {
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
-                                   : map::take_hint(map, point.hint(), pin, snap);
+                                   : map::take_hint(map, point.hint(), pin, snap, hash_with_hint_key);
   if (given == map::HintGives::kNothing) {
     if (pin.trail != 0 || memory != nullptr) client::follow_trail(map, point, pin, memory);
   } else if (memory != nullptr) {
@@ -80,7 +130,8 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
 bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {
   map::Pin pin = asked_pin(point, role);
   map::Snap unused;
-  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused) == map::HintGives::kPinAndSnap &&
+  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused, hash_with_hint_key) ==
+             map::HintGives::kPinAndSnap &&
          !(pin.road.segment.valid() && map::is_copy(costs_.map(), pin.road.segment));
 }
 
@@ -103,6 +154,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     const std::array<const Points*, 2>& lists = calls[call].lists;
     Snapped& out = snapped[call];
     out.profile = calls[call].profile;
+    out.heeded = 0;
     const map::Map& map = costs_.map().of(out.profile);
     // Until the hints are made, they hold their memories.
     out.hints.assign(calls[call].wants_hints ? lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()) : 0, {});
@@ -114,13 +166,20 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     out.snaps.assign(out.pins.size(), kNowhere);
     searches.resize(searches.size() + out.pins.size(), boost::container::default_init);
     map::Snapping* search = searches.data() + searches.size() - out.pins.size();
+    Followed followed{map};
+    const bool wants_hints = calls[call].wants_hints;
     for_each_point(calls[call],
                    [&, pins = out.pins.data(), snaps = out.snaps.data()](const v1::Point& point, int index, Role role) {
-                     map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role)};
+                     map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role, wants_hints)};
                      std::string* const memory = index < remembered ? &out.hints[index] : nullptr;
                      const bool is_bare = point.hint().empty() && pin->trail == 0 && memory == nullptr;
-                     if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
+                     const bool is_followed = pin->trail != 0 && point.hint().empty() && client::is_sound(point) &&
+                                              followed.add(point, *pin, memory);
+                     if (is_followed) ++out.heeded;
+                     if (is_bare || is_followed || !complete(map, point, *pin, snaps[index], memory))
+                       *search++ = {pin, &snaps[index]};
                    });
+    if (!followed.empty()) followed.finish();
     searches.resize(search - searches.data(), boost::container::default_init);
     if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
     map::snap_each(map, span_of(searches));
@@ -129,9 +188,11 @@ Snapped Placer::snap_all(const CallPoints& call) const {
   for (size_t call = 0; call < calls.size(); ++call) {
     Snapped& out = snapped[call];
     if (out.hints.empty()) continue;
-    for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
+    for_each_point(calls[call], [&](const v1::Point& point, int index, Role) {
       const map::Map& map = costs_.map().of(out.profile);
-      std::string hint = map::hint_for(map, asked_pin(point, role), out.pins[index], out.snaps[index]);
+      map::Pin asked = client::pin_of(point);
+      asked.rule = &rule_;
+      std::string hint = map::hint_for(map, asked, out.pins[index], out.snaps[index], hash_with_hint_key);
       map::append_memory(map, out.hints[index], hint);
       out.hints[index] = std::move(hint);
     });
@@ -160,7 +221,7 @@ const char* problem_with_previous_hint(const map::Map& map, const v1::Point& poi
   if (!rule.has_memories()) return "the cluster's upgrade is not complete";
   if (!point.trail().empty()) return "the point has a trail too";
   if (point.unix_ms() <= 0) return "the point has no unixMs";
-  if (client::memory_before(map, point)) return nullptr;
+  if (match::TrailMemory unused; client::recall(map, point, unused)) return nullptr;
   return "it is damaged, of another map or profile, or of a point with no unixMs";
 }
 

@@ -58,6 +58,8 @@ struct Snapped {
   Snaps snaps;
   // For the reply. Empty unless it wants them.
   std::vector<std::string> hints;
+  // How many points' `previous_hint` is known to have been heeded.
+  int heeded = 0;
 };
 
 // Places points under one snapshot. Borrows its costs.
@@ -75,7 +77,8 @@ class Placer {
   void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;
 
  private:
-  map::Pin asked_pin(const v1::Point& point, Role role) const;
+  // Only a hint needs to know which trail the point has, and that takes long to hash.
+  map::Pin asked_pin(const v1::Point& point, Role role, bool wants_hint = false) const;
   // Completes an asked pin. Returns whether the point's hint has given the snap too. `memory` gets what the driver's
   // next fix needs.
   static bool complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap,

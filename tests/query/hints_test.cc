@@ -9,6 +9,7 @@ namespace kestrel::query {
 namespace {
 
 constexpr int kPoints = 40;
+constexpr size_t kSealedFlag = 32;
 constexpr std::string_view kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
 class RandomHints : public testing::TestWithParam<uint64_t> {
@@ -45,7 +46,9 @@ class RandomHints : public testing::TestWithParam<uint64_t> {
     const auto model = [&] {
       const auto& side = random.chance(0.5) ? models.source_positions() : models.target_positions();
       const std::string& hint = side[static_cast<int>(random.below(kPoints))].hint();
-      return hint.substr(0, hint.size() - 8);
+      std::string fields = hint.substr(0, hint.size() - map::kChecksumDigits - map::kSealDigits);
+      fields[0] = kDigits[kDigits.find(fields[0]) & ~kSealedFlag];
+      return fields;
     };
     std::string fields = model();
     const auto last_position = [](const std::string& of) { return of.substr(of.size() - 8); };
@@ -63,7 +66,11 @@ class RandomHints : public testing::TestWithParam<uint64_t> {
         fields[0] = kDigits[kDigits.find(fields[0]) % 64 | 1];
       }
     }
-    point.set_hint(map::with_checksum(map, client::pin_of(point), fields));
+    // Half are in the form that has a seal, which is then a guess.
+    const bool is_sealed = random.chance(0.5);
+    if (is_sealed) fields[0] = kDigits[kDigits.find(fields[0]) % 64 | kSealedFlag];
+    point.set_hint(map::with_checksum(map, client::pin_of(point), fields) +
+                   std::string(is_sealed ? map::kSealDigits : 0, kDigits[random.below(64)]));
     return point;
   }
 
@@ -190,6 +197,63 @@ TEST_F(OneHint, PutsItsPointOnAFarRoadOnlyIfThisProcessVouchesForIt) {
     hint = map::hint_for(town.map(), pin, pin, far);
     EXPECT_EQ(taken_by(pin), map::HintGives::kPin);
     EXPECT_EQ(taken_by(pin, map::vouched_for(hint), town.map()), map::HintGives::kPinAndSnap);
+  }
+}
+
+uint64_t own_seal(std::string_view bytes) { return hash64(bytes, 1); }
+uint64_t other_seal(std::string_view bytes) { return hash64(bytes, 2); }
+
+// The far road shows whether the map was read.
+TEST_F(OneHint, IsTrustedOnlyWithTheRightSealAndIsOtherwiseHeldAgainstTheMap) {
+  const auto gives = [&](map::Pin other, std::string_view text, const map::Map& on) {
+    map::Snap snap;
+    return map::take_hint(on, text, other, snap, own_seal);
+  };
+  map::Snap far = map::snap(town.map(), changed([&](map::Pin& one) { one.place = town.place('H'); }));
+  const std::string sealed = map::hint_for(town.map(), pin, pin, far, own_seal);
+  EXPECT_EQ(gives(pin, sealed, town.map()), map::HintGives::kPinAndSnap);
+  EXPECT_EQ(gives(pin, map::hint_for(town.map(), pin, pin, far, other_seal), town.map()), map::HintGives::kPin);
+  EXPECT_EQ(gives(pin, map::hint_for(town.map(), pin, pin, map::snap(town.map(), pin), other_seal), town.map()),
+            map::HintGives::kPinAndSnap);
+  for (size_t at = 0; at < sealed.size(); ++at) {
+    std::string damaged = sealed;
+    damaged[at] = damaged[at] == 'B' ? 'C' : 'B';
+    EXPECT_NE(gives(pin, damaged, town.map()), map::HintGives::kPinAndSnap) << at;
+  }
+  for (const map::Pin& other :
+       {changed([](map::Pin& one) { ++one.place.x; }), changed([](map::Pin& one) { ++one.place.y; }),
+        changed([](map::Pin& one) { one.heading = 91; }), changed([](map::Pin& one) { one.radius_m = 5; }),
+        changed([](map::Pin& one) { one.curb = true; }),
+        changed([](map::Pin& one) { one.rule = &map::kFifthSnapRule; })}) {
+    EXPECT_EQ(gives(other, sealed, town.map()), map::HintGives::kNothing);
+  }
+  EXPECT_EQ(gives(pin, sealed, test::Town{"A-B-C-D-E-F-G-H-I-J-K-L"}.map()), map::HintGives::kNothing);
+}
+
+TEST_F(OneHint, HasNoSealUnderTheRuleOfTheLastRelease) {
+  const map::Pin old = changed([](map::Pin& one) { one.rule = &map::kFifthSnapRule; });
+  const map::Snap snap = map::snap(town.map(), old);
+  EXPECT_EQ(map::hint_for(town.map(), old, old, snap, own_seal), map::hint_for(town.map(), old, old, snap));
+}
+
+TEST_F(OneHint, OfAFollowedDriverIsShortAndGivesExactlyItsSnap) {
+  Random random{1};
+  for (int trial = 0; trial < 1000; ++trial) {
+    map::Pin followed = pin;
+    followed.heading = map::kHeadingStep * static_cast<float>(random.below(2880));
+    followed.road = town.position(random.chance(0.5) ? "BF" : "AB", random.uniform());
+    followed.trail = 1 + random.below(map::kShortTrailMask);
+    const map::Snap snap = map::snap(town.map(), followed);
+    hint = map::hint_for(town.map(), pin, followed, snap, own_seal);
+    ASSERT_EQ(hint.size(), 36);
+    for (const map::Seal seal : {own_seal, other_seal}) {
+      map::Snap given;
+      ASSERT_EQ(map::take_hint(town.map(), hint, taken = pin, given, seal), map::HintGives::kPinAndSnap);
+      ASSERT_EQ(std::tie(taken.road, taken.heading, taken.trail),
+                std::tie(followed.road, followed.heading, followed.trail));
+      ASSERT_EQ(std::tie(given.place, given.distance_m), std::tie(snap.place, snap.distance_m));
+      ASSERT_TRUE(std::ranges::equal(given.positions(), snap.positions()));
+    }
   }
 }
 

@@ -278,6 +278,75 @@ TEST(RandomPreviousHints, PlaceAsWellAsTrails) {
   }
 }
 
+// Each drive is placed twice: as it was, and with its times disturbed from one fix on. Only the fix that seems late may
+// be placed alone, so the two differ little afterwards.
+TEST(RandomPreviousHints, OutlastAClockThatIsPutBackAndFixesThatAreStampedAhead) {
+  const map::Map map = test::make_map(test::grid_network(20, 20, 80));
+  const Places places{map};
+  for (const size_t stamped_ahead : {0, 1, 3}) {
+    Random random{stamped_ahead + 1};
+    PlacingScore steady, disturbed;
+    for (int trial = 0; trial < 200; ++trial) {
+      const TrueDrive drive{map, Trouble::kLongStop, {8, test::Gps::Gives::kPlace, random}, random};
+      const size_t first = 3 + random.below(drive.fixes.size() - 20), late = first + stamped_ahead;
+      const int64_t by_ms = 4000 + static_cast<int64_t>(random.below(66'000));
+      std::vector<match::Fix> fixes = drive.fixes;
+      for (size_t at = first; at < (stamped_ahead == 0 ? fixes.size() : late); ++at)
+        fixes[at].unix_ms += stamped_ahead == 0 ? -by_ms : by_ms;
+      for (size_t at = late + 1; at < late + 8; ++at) {
+        steady.add(places, places.chained(std::span{drive.fixes}.first(at + 1)), drive.truth[at], 8);
+        disturbed.add(places, places.chained(std::span{fixes}.first(at + 1)), drive.truth[at], 8);
+      }
+    }
+    fmt::print("{} ahead: wrong {:.1f}% steady, {:.1f}% disturbed\n", stamped_ahead, steady.wrong_percent(),
+               disturbed.wrong_percent());
+    EXPECT_LE(disturbed.wrong_percent(), steady.wrong_percent() + 4) << stamped_ahead;
+  }
+}
+
+// A few fixes that were held up are sent after a newer one.
+TEST(RandomPreviousHints, OutlastLateFixesInARow) {
+  const map::Map map = test::make_map(test::grid_network(20, 20, 80));
+  const Places places{map};
+  Random random{1};
+  PlacingScore steady, disturbed;
+  for (int trial = 0; trial < 300; ++trial) {
+    const TrueDrive drive{map, Trouble::kNone, {8, test::Gps::Gives::kHeading, random}, random};
+    const auto early = static_cast<ptrdiff_t>(5 + random.below(drive.fixes.size() - 10));
+    std::vector<match::Fix> fixes = drive.fixes;
+    std::rotate(fixes.begin() + early - 1 - random.below(3), fixes.begin() + early, fixes.begin() + early + 1);
+    for (ptrdiff_t at = early + 1; at < early + 5; ++at) {
+      steady.add(places, places.chained(std::span{drive.fixes}.first(at + 1)), drive.truth[at], 8);
+      disturbed.add(places, places.chained(std::span{fixes}.first(at + 1)), drive.truth[at], 8);
+    }
+  }
+  fmt::print("wrong {:.1f}% steady, {:.1f}% disturbed\n", steady.wrong_percent(), disturbed.wrong_percent());
+  EXPECT_LE(disturbed.wrong_percent(), steady.wrong_percent() + 2);
+}
+
+// One call follows its drivers side by side.
+TEST(RandomPreviousHints, PlaceAlikeInOneCallAndOneByOne) {
+  const map::Map map = test::make_map(test::random_network(1));
+  const Places places{map};
+  Random random{1};
+  v1::PlaceRequest call;
+  while (call.points_size() < 200) {
+    const TrueDrive drive{map, Trouble::kStrays, {8, test::Gps::Gives::kHeading, random}, random};
+    if (drive.fixes.size() < 2) continue;
+    v1::Point& point = *call.add_points() = places.chained(drive.fixes);
+    if (random.chance(0.1)) point.set_previous_hint("damaged");
+  }
+  PlaceJob job{places.costs, call};
+  EXPECT_FALSE(job.heeds_all_hints());
+  const v1::PlaceResponse reply = value_or_fail(job.reply());
+  for (int i = 0; i < call.points_size(); ++i) {
+    ASSERT_EQ(reply.placements(i).DebugString(), places.of(call.points(i)).DebugString());
+    if (reply.placements(i).positions().empty()) continue;
+    ASSERT_THAT(check::departures_at(map, call.points(i)),
+                testing::ElementsAreArray(positions_in(reply.placements(i))));
+  }
+}
+
 TEST(RandomPreviousHints, KeepCarsWithinRestrictionsAsTrailsDo) {
   Rivals rivals;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
@@ -289,6 +358,8 @@ TEST(RandomPreviousHints, KeepCarsWithinRestrictionsAsTrailsDo) {
   }
   rivals.print("nasty towns");
   EXPECT_GT(rivals.trail.bound, 100);
+  // Many of these cars crawl, or drive to and fro between dead ends, which a trail must not take for a wait.
+  EXPECT_LT(rivals.trail.wrong, rivals.alone.wrong);
   EXPECT_GE(rivals.hinted.bound, rivals.trail.bound * 95 / 100);
   EXPECT_LE(rivals.hinted.wrong_percent(), 1.1 * rivals.trail.wrong_percent() + 1);
 }

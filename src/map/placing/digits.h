@@ -4,6 +4,7 @@
 #include <array>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "map/map.h"
 
@@ -26,9 +27,26 @@ constexpr int64_t bias(size_t digits) { return int64_t{1} << (6 * digits - 1); }
 inline void append(std::string& text, size_t digits, uint64_t number) {
   for (; digits > 0; --digits, number >>= 6) text += kDigits[number & 63];
 }
-inline void append(std::string& text, Position at) {
-  append(text, kPosition, uint64_t{at.segment.value} << 16 | at.offset);
-}
+
+// Writes into a buffer that has room for all.
+class Writer {
+ public:
+  explicit Writer(char* buffer) : end_(buffer) {}
+
+  char* end() const { return end_; }
+
+  template <size_t kCount>
+  void number(uint64_t value) {
+    char* const first = std::exchange(end_, end_ + kCount);
+#pragma GCC unroll 12
+    for (size_t digit = 0; digit < kCount; ++digit) first[digit] = kDigits[value >> 6 * digit & 63];
+  }
+  void word(uint32_t value) { number<kWord>(value); }
+  void position(Position at) { number<kPosition>(uint64_t{at.segment.value} << 16 | at.offset); }
+
+ private:
+  char* end_;
+};
 
 // Gives zeros after the end of its text.
 class Reader {
@@ -43,7 +61,7 @@ class Reader {
     at_ += kCount;
     if (at_ > text_.size()) return 0;
     uint64_t sum = 0;
-#pragma GCC unroll 8
+#pragma GCC unroll 12
     for (size_t digit = 0; digit < kCount; ++digit) {
       sum |= uint64_t{kValues[static_cast<uint8_t>(text_[at_ - kCount + digit])]} << 6 * digit;
     }

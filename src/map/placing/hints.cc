@@ -1,9 +1,14 @@
 // A hint is a row of numbers in base 64, lowest digit first:
 //
-//   flags [trail heading road] [asked_about] [east north distance position...] checksum [~ memory checksum]
+//   flags [trail heading road] [asked_about] [east north distance position...] checksum [seal] [~ memory checksum]
+//
+// A driver whom a trail has put on one road, as it does nearly all, has these fields instead, in fewer digits:
+//
+//   flags trail heading east north position
 #include "map/placing/hints.h"
 
 #include <bit>
+#include <cstring>
 #include <random>
 
 #include "base/hash.h"
@@ -12,6 +17,7 @@
 #include "map/geometry.h"
 #include "map/paging/pager.h"
 #include "map/placing/digits.h"
+#include "map/placing/pin_scores.h"
 
 namespace kestrel::map {
 namespace {
@@ -21,17 +27,33 @@ using digits::bias;
 using digits::kPosition;
 using digits::kWord;
 using digits::Reader;
+using digits::Writer;
 
 // Of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has changed.
 constexpr uint32_t kFirstVersion = 4;
 
-enum Flag : uint8_t { kHasTrail = 1, kHasAsked = 2, kFitsCar = 4, kFitsPickup = 8, kKnowsRestrictions = 16 };
+enum Flag : uint8_t {
+  kHasTrail = 1,
+  kHasAsked = 2,
+  kFitsCar = 4,
+  kFitsPickup = 8,
+  // Under version 5, whose hints have the checksum of version 4's.
+  kKnowsRestrictions = 16,
+  // These two are from version 6 on.
+  kIsShort = 16,
+  kIsSealed = 32,
+};
 
 // The digits of each kind of number.
 constexpr size_t kFlags = 1;
 constexpr size_t kEast = 5;
 constexpr size_t kNorth = 4;
-constexpr size_t kChecksum = 8;
+constexpr size_t kChecksum = kChecksumDigits;
+constexpr size_t kShortTrail = 4;
+constexpr size_t kShortHeading = 2;
+constexpr size_t kShortStep = 3;
+constexpr size_t kMostDigits =
+    kFlags + 5 * kWord + kEast + kNorth + (1 + Snap::kMaxPositions) * kPosition + kChecksum + kSealDigits;
 
 constexpr uint32_t kNoHeading = UINT32_MAX;
 
@@ -45,6 +67,24 @@ uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) 
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
   seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
+}
+
+// It covers all that the checksum does, and that too. The text has at most kMostDigits.
+uint64_t seal_of(const Map& map, const Pin& asked, std::string_view text, Seal seal) {
+  struct {
+    uint64_t setting;
+    Coordinate place;
+    uint32_t heading;
+    float radius_m;
+    std::array<char, kMostDigits> text;
+  } covered;
+  const uint64_t kind = uint64_t{static_cast<uint8_t>(map.profile())} << 32 | asked.rule->version << 1;
+  covered.setting = hash64(map.id(), kind | uint32_t{asked.curb});
+  covered.place = asked.place;
+  covered.heading = heading_word(asked);
+  covered.radius_m = asked.radius_m;
+  const char* const end = std::ranges::copy(text, covered.text.data()).out;
+  return seal({reinterpret_cast<const char*>(&covered), end}) >> (64 - 6 * kSealDigits);
 }
 
 uint64_t memory_checksum_of(const Map& map, std::string_view text) {
@@ -63,10 +103,12 @@ uint32_t roles_that_fit(const Pin& pin, const Snap& snap) {
   return is_alike ? kFitsCar | kFitsPickup : pin.is_car() ? kFitsCar : kFitsPickup;
 }
 
+constexpr char kBeforeVoucher = '!';
+
 // No caller can know it.
 const std::string& voucher() {
   static const std::string kText = [] {
-    std::string text = "!";
+    std::string text{kBeforeVoucher};
     for (std::random_device random; text.size() < 24;) append(text, kWord - 1, random());
     return text;
   }();
@@ -74,20 +116,17 @@ const std::string& voucher() {
 }
 
 // A snap that this wrongly refuses is only searched for again.
-bool is_as_near_as_it_says(const Map& map, const Pin& pin, const Snap& snap) {
+[[gnu::noinline]] bool is_as_near_as_it_says(const Map& map, const Pin& pin, const Snap& snap) {
   // The positions at a junction lie some metres apart.
   constexpr double kSlackM = 25;
   const auto is_near = [&](Coordinate place) { return distance_m(pin.place, place) <= snap.distance_m + kSlackM; };
   return snap.distance_m <= pin.radius_m + kSlackM && is_near(snap.place) &&
-         std::ranges::all_of(snap.positions(), [&](Position at) {
-           return has_road_of(map, at.segment) && is_near(pose_at(map, at).place);
-         });
+         std::ranges::all_of(snap.positions(),
+                             [&](Position at) { return has_road_of(map, at.segment) && is_near(place_at(map, at)); });
 }
 
-bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
-  const uint32_t trail = fields.word(), word = fields.word();
-  const Position road = fields.position();
-  const auto heading = word == kNoHeading ? std::nullopt : std::optional{std::bit_cast<float>(word)};
+bool take_trail(const Map& map, uint32_t trail, std::optional<float> heading, Position road, bool is_vouched_for,
+                Pin& pin) {
   if ((pin.trail != 0 && pin.trail != trail) || !std::isfinite(heading.value_or(0)) ||
       (road.segment.valid() && !map.segments().contains(road.segment))) {
     return false;
@@ -98,6 +137,12 @@ bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
   pin.heading = heading;
   pin.road = road;
   return true;
+}
+
+bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
+  const uint32_t trail = fields.word(), word = fields.word();
+  const auto heading = word == kNoHeading ? std::nullopt : std::optional{std::bit_cast<float>(word)};
+  return take_trail(map, trail, heading, fields.position(), is_vouched_for, pin);
 }
 
 bool read_place(Reader& fields, const Pin& pin, Snap& snap) {
@@ -120,13 +165,129 @@ bool read_positions(const Map& map, Reader& fields, const Pin& pin, Snap& snap) 
   return fields.is_at_end() && snap.placed();
 }
 
-HintGives take_any_of(const Map& map, std::string_view joined, Pin& pin, Snap& snap) {
+// As placing measures it for a pin whose road is known.
+float distance_to(const Map& map, const Pin& pin, Coordinate place) {
+  return PinScores{map, pin, Vicinity::metres_per_x_at(pin.place.y), {}}.distance_m(place);
+}
+
+Coordinate step_between(Coordinate from, Coordinate to) { return {wrap_x(int64_t{to.x} - from.x), to.y - from.y}; }
+
+bool fits_short_form(const Map& map, const Pin& pin, const Snap& snap) {
+  if (!pin.rule->has_memories() || pin.trail == 0 || pin.trail > kShortTrailMask || !pin.heading) return false;
+  const Coordinate step = step_between(pin.place, snap.place);
+  const float steps = std::clamp(*pin.heading, 0.F, 360.F) / kHeadingStep;
+  return snap.count == 1 && snap.slots[0] == pin.road && snap.asked_about.empty() &&
+         std::max(std::abs(step.x), std::abs(step.y)) < bias(kShortStep) &&
+         static_cast<float>(static_cast<int>(steps)) * kHeadingStep == *pin.heading &&
+         snap.distance_m == distance_to(map, pin, snap.place);
+}
+
+void write_short_form(Writer& fields, uint32_t flags, const Pin& pin, const Snap& snap) {
+  const Coordinate step = step_between(pin.place, snap.place);
+  fields.number<kFlags>(flags | kIsShort);
+  fields.number<kShortTrail>(pin.trail);
+  fields.number<kShortHeading>(static_cast<int>(pin.heading.value_or(0) / kHeadingStep));
+  fields.number<kShortStep>(step.x + bias(kShortStep));
+  fields.number<kShortStep>(step.y + bias(kShortStep));
+  fields.position(pin.road);
+}
+
+void write_long_form(Writer& fields, uint32_t flags, const Pin& pin, const Snap& snap) {
+  const bool has_snap = (flags & (kFitsCar | kFitsPickup)) != 0, has_asked = has_snap && !snap.asked_about.empty();
+  const uint32_t of_trail = kHasTrail | (pin.rule->version == 5 ? kKnowsRestrictions : 0);
+  fields.number<kFlags>(flags | (pin.trail != 0 ? of_trail : 0) | (has_asked ? kHasAsked : 0));
+  if (pin.trail != 0) {
+    fields.word(pin.trail);
+    fields.word(heading_word(pin));
+    fields.position(pin.road);
+  }
+  if (has_asked) {
+    fields.word(snap.asked_about.first.value);
+    fields.word(snap.asked_about.last.value);
+  }
+  if (!has_snap) return;
+  const Coordinate step = step_between(pin.place, snap.place);
+  fields.number<kEast>(step.x + bias(kEast));
+  fields.number<kNorth>(step.y + bias(kNorth));
+  fields.word(std::bit_cast<uint32_t>(snap.distance_m));
+  for (const Position at : snap.positions()) fields.position(at);
+}
+
+bool fits_role(uint64_t flags, const Pin& pin) { return (flags & (pin.is_car() ? kFitsCar : kFitsPickup)) != 0; }
+
+// These two read the fields after the flags. They do not hold the snap against the map.
+HintGives read_short_form(const Map& map, Reader fields, uint64_t flags, bool is_vouched_for, Pin& pin, Snap& snap) {
+  const uint32_t trail = fields.number<kShortTrail>();
+  const float heading = static_cast<float>(static_cast<int>(fields.number<kShortHeading>())) * kHeadingStep;
+  const int64_t x = pin.place.x + static_cast<int64_t>(fields.number<kShortStep>()) - bias(kShortStep);
+  const int64_t y = pin.place.y + static_cast<int64_t>(fields.number<kShortStep>()) - bias(kShortStep);
+  const Position road = fields.position();
+  if (!fields.is_at_end() || !road.segment.valid() || !take_trail(map, trail, heading, road, is_vouched_for, pin))
+    return HintGives::kNothing;
+  if (!fits_role(flags, pin) || std::abs(y) > kHalfTurnUnits / 2 || (!pin.is_car() && is_copy(map, road.segment)))
+    return HintGives::kPin;
+  snap.place = {wrap_x(x), static_cast<int32_t>(y)};
+  snap.distance_m = distance_to(map, pin, snap.place);
+  snap.count = 1;
+  snap.slots[0] = road;
+  snap.asked_about = {};
+  return HintGives::kPinAndSnap;
+}
+
+HintGives read_long_form(const Map& map, Reader fields, uint64_t flags, bool is_vouched_for, Pin& pin, Snap& snap) {
+  if (pin.trail != 0 && pin.rule->version == 5 && (flags & kKnowsRestrictions) == 0) return HintGives::kNothing;
+  if ((flags & kHasTrail) != 0 ? !read_trail(map, fields, is_vouched_for, pin) : pin.trail != 0)
+    return HintGives::kNothing;
+  if (!fits_role(flags, pin)) return HintGives::kPin;
+  IdRange<SegmentId>& asked = snap.asked_about = {};
+  if ((flags & kHasAsked) != 0) asked = {SegmentId{fields.word()}, SegmentId{fields.word()}};
+  const bool holds = asked.first <= asked.last && asked.last <= map.segments().last && read_place(fields, pin, snap) &&
+                     read_positions(map, fields, pin, snap) && is_as_without_barriers(map, pin, snap);
+  return holds ? HintGives::kPinAndSnap : HintGives::kPin;
+}
+
+// Takes a hint that has no memory, and is joined to no other.
+[[gnu::flatten]] HintGives take_one(const Map& map, std::string_view hint, bool is_vouched_for, Seal seal, Pin& pin,
+                                    Snap& snap) {
+  const uint64_t flags = Reader{hint}.number<kFlags>();
+  const size_t sealing = pin.rule->has_memories() && (flags & kIsSealed) != 0 ? kSealDigits : 0;
+  if (hint.size() <= kChecksum + sealing || hint.size() > kMostDigits) return HintGives::kNothing;
+  const std::string_view checked = hint.substr(0, hint.size() - sealing);
+  const std::string_view text = checked.substr(0, checked.size() - kChecksum);
+  if (sealing != 0 && seal != nullptr &&
+      Reader{hint.substr(checked.size())}.number<kSealDigits>() == seal_of(map, pin, checked, seal)) {
+    is_vouched_for = true;
+  } else if (Reader{checked.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text)) {
+    return HintGives::kNothing;
+  }
+  const Reader fields{text.substr(kFlags)};
+  const HintGives given = pin.rule->has_memories() && (flags & kIsShort) != 0
+                              ? read_short_form(map, fields, flags, is_vouched_for, pin, snap)
+                              : read_long_form(map, fields, flags, is_vouched_for, pin, snap);
+  const bool is_false = given == HintGives::kPinAndSnap && !is_vouched_for && !is_as_near_as_it_says(map, pin, snap);
+  return is_false ? HintGives::kPin : given;
+}
+
+HintGives take_any_of(const Map& map, std::string_view joined, Seal seal, Pin& pin, Snap& snap) {
   if (const size_t joins = std::ranges::count(joined, kBetweenHints); joins == 0 || joins >= kProfiles.size())
     return HintGives::kNothing;
   for (const std::string_view hint : split(joined, kBetweenHints)) {
-    if (const HintGives given = take_hint(map, hint, pin, snap); given != HintGives::kNothing) return given;
+    if (const HintGives given = take_one(map, hint, false, seal, pin, snap); given != HintGives::kNothing) return given;
   }
   return HintGives::kNothing;
+}
+
+// Returns whether the hint began with it.
+bool drop_voucher(std::string_view& hint) {
+  if (!hint.starts_with(kBeforeVoucher) || !hint.starts_with(voucher())) return false;
+  hint.remove_prefix(voucher().size());
+  return true;
+}
+
+std::array<char, kChecksum> digits_of(uint64_t checksum) {
+  std::array<char, kChecksum> text;
+  Writer{text.data()}.number<kChecksum>(checksum);
+  return text;
 }
 
 }  // namespace
@@ -137,19 +298,19 @@ bool has_road_of(const Map& map, SegmentId id) {
 
 void append_memory(const Map& map, std::string_view memory, std::string& hint) {
   if (hint.empty() || memory.empty()) return;
+  hint.reserve(hint.size() + 1 + memory.size() + kChecksum);
   (hint += kBeforeMemory) += memory;
-  append(hint, kChecksum, memory_checksum_of(map, hint));
+  hint.append(digits_of(memory_checksum_of(map, hint)).data(), kChecksum);
 }
 
 std::string_view memory_in(const Map& map, std::string_view hint) {
-  if (hint.starts_with(voucher())) hint.remove_prefix(voucher().size());
+  drop_voucher(hint);
   if (hint.size() <= kChecksum) return {};
   const std::string_view text = hint.substr(0, hint.size() - kChecksum);
   const size_t mark = text.find(kBeforeMemory);
   if (mark == std::string_view::npos) return {};
-  std::string checksum;
-  append(checksum, kChecksum, memory_checksum_of(map, text));
-  return hint.ends_with(checksum) ? text.substr(mark + 1) : std::string_view{};
+  const std::array checksum = digits_of(memory_checksum_of(map, text));
+  return hint.ends_with({checksum.data(), kChecksum}) ? text.substr(mark + 1) : std::string_view{};
 }
 
 std::string with_checksum(const Map& map, const Pin& asked, std::string fields) {
@@ -157,55 +318,30 @@ std::string with_checksum(const Map& map, const Pin& asked, std::string fields) 
   return fields;
 }
 
-std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap) {
+[[gnu::flatten]] std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap, Seal seal) {
   if (!snap.placed() || pin.rule->version < kFirstVersion) return {};
+  const bool seals = seal != nullptr && pin.rule->has_memories();
   const uint32_t roles = is_as_without_barriers(map, pin, snap) ? roles_that_fit(pin, snap) : 0;
-  const bool has_asked = roles != 0 && !snap.asked_about.empty();
-  std::string text;
-  text.reserve(64 + kPosition * snap.count);
-  const uint32_t of_trail = kHasTrail | (pin.rule->version >= 5 ? kKnowsRestrictions : 0);
-  append(text, kFlags, roles | (pin.trail != 0 ? of_trail : 0) | (has_asked ? kHasAsked : 0));
-  if (pin.trail != 0) {
-    append(text, kWord, pin.trail);
-    append(text, kWord, heading_word(pin));
-    append(text, pin.road);
+  std::array<char, kMostDigits> text;
+  Writer fields{text.data()};
+  if (const uint32_t flags = roles | (seals ? kIsSealed : 0); fits_short_form(map, pin, snap)) {
+    write_short_form(fields, flags, pin, snap);
+  } else {
+    write_long_form(fields, flags, pin, snap);
   }
-  if (has_asked) {
-    append(text, kWord, snap.asked_about.first.value);
-    append(text, kWord, snap.asked_about.last.value);
-  }
-  if (roles != 0) {
-    append(text, kEast, wrap_x(int64_t{snap.place.x} - pin.place.x) + bias(kEast));
-    append(text, kNorth, snap.place.y - pin.place.y + bias(kNorth));
-    append(text, kWord, std::bit_cast<uint32_t>(snap.distance_m));
-    for (const Position at : snap.positions()) append(text, at);
-  }
-  return with_checksum(map, asked, std::move(text));
+  fields.number<kChecksum>(checksum_of(map, asked, {text.data(), fields.end()}));
+  if (seals) fields.number<kSealDigits>(seal_of(map, asked, {text.data(), fields.end()}, seal));
+  return {text.data(), fields.end()};
 }
 
 std::string vouched_for(std::string_view hint) { return voucher() + std::string{hint}; }
 
-HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap) {
-  const bool is_vouched_for = hint.starts_with(voucher());
-  if (is_vouched_for) hint.remove_prefix(voucher().size());
+HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal) {
+  if (pin.rule->version < kFirstVersion) return HintGives::kNothing;
+  const bool is_vouched_for = drop_voucher(hint);
   hint = hint.substr(0, hint.find(kBeforeMemory));
-  if (hint.size() <= kChecksum || pin.rule->version < kFirstVersion) return HintGives::kNothing;
-  const std::string_view text = hint.substr(0, hint.size() - kChecksum);
-  if (Reader{hint.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text))
-    return take_any_of(map, hint, pin, snap);
-
-  Reader fields{text};
-  const uint64_t flags = fields.number<kFlags>();
-  if (pin.trail != 0 && pin.rule->version >= 5 && (flags & kKnowsRestrictions) == 0) return HintGives::kNothing;
-  if ((flags & kHasTrail) != 0 ? !read_trail(map, fields, is_vouched_for, pin) : pin.trail != 0)
-    return HintGives::kNothing;
-  if ((flags & (pin.is_car() ? kFitsCar : kFitsPickup)) == 0) return HintGives::kPin;
-  IdRange<SegmentId>& asked = snap.asked_about = {};
-  if ((flags & kHasAsked) != 0) asked = {SegmentId{fields.word()}, SegmentId{fields.word()}};
-  const bool holds = asked.first <= asked.last && asked.last <= map.segments().last && read_place(fields, pin, snap) &&
-                     read_positions(map, fields, pin, snap) && is_as_without_barriers(map, pin, snap) &&
-                     (is_vouched_for || is_as_near_as_it_says(map, pin, snap));
-  return holds ? HintGives::kPinAndSnap : HintGives::kPin;
+  const HintGives given = take_one(map, hint, is_vouched_for, seal, pin, snap);
+  return given != HintGives::kNothing ? given : take_any_of(map, hint, seal, pin, snap);
 }
 
 }  // namespace kestrel::map

@@ -1,6 +1,7 @@
 // A hint is text that holds how a pin was placed, so that a later call need not search again. It holds nothing that
 // depends on barriers. Its checksum covers the map, its profile, the rule and the pin. That is no secret, so what a
 // hint says is held against the map: its roads must be as near to the pin as it claims, and within the radius.
+// A hint with the right seal is spared that, and no road is read for it. See journal/sealed-hints.md.
 #pragma once
 
 #include <string>
@@ -10,9 +11,17 @@
 
 namespace kestrel::map {
 
+// A hash under a key that callers lack.
+using Seal = uint64_t (*)(std::string_view bytes);
+constexpr size_t kSealDigits = 7;
+
+// A hint is shorter if its pin's trail is within this mask, and its heading a whole number of these steps.
+constexpr uint32_t kShortTrailMask = (1U << 24) - 1;
+constexpr float kHeadingStep = 0.125F;
+
 // Of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is where it went,
 // before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
-std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap);
+std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap, Seal seal = nullptr);
 
 // Joins one point's hints for several profiles into one.
 constexpr char kBetweenHints = '.';
@@ -26,7 +35,7 @@ enum class HintGives : uint8_t {
 
 // Takes a pin as it is asked for. One with no trail gets what the hint's trail said, and one with another trail gets
 // nothing. The snap is void unless it is given.
-HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap);
+HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal = nullptr);
 
 // For a hint that a replica has made. This process then takes it without reading its roads, which it may lack.
 std::string vouched_for(std::string_view hint);
@@ -37,6 +46,7 @@ bool has_road_of(const Map& map, SegmentId id);
 
 // A driver's hint may go on with a memory of the fixes so far (match/trail_memory.h), which only the next fix needs.
 constexpr char kBeforeMemory = '~';
+constexpr size_t kChecksumDigits = 8;
 // Adds a memory, unless that or the hint is empty, and a checksum over all of it, the map and its profile.
 void append_memory(const Map& map, std::string_view memory, std::string& hint);
 // Empty if the hint has none, is damaged anywhere, or is of another map or profile.

@@ -56,7 +56,7 @@ class JunctionSteps {
 [[gnu::noinline]] bool put_on_known_road(const Map& map, const Pin& pin, Snap& snap) {
   const PinScores scores{map, pin};
   const Position road{map.original_of(pin.road.segment), pin.road.offset};
-  const Coordinate place = pose_at(map, road).place;
+  const Coordinate place = place_at(map, road);
   snap = {place, scores.distance_m(place), 1, {road}};
   if (snap.distance_m > pin.radius_m) return false;
   // A car that is known to have left a junction cannot take its other ways.

@@ -5,6 +5,9 @@ namespace kestrel::query {
 PlaceJob::PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule) {
   Snapped snapped = Placer{costs, rule}.snap_all(request);
   response_.set_map(costs.map().id());
+  response_.mutable_placements()->Reserve(request.points_size());
+  const auto has_previous_hint = [](const v1::Point& point) { return !point.previous_hint().empty(); };
+  heeds_all_hints_ = std::ranges::count_if(request.points(), has_previous_hint) == snapped.heeded;
   for (int i = 0; i < request.points_size(); ++i) {
     snapped.clear_barriers(costs, i, Role::kStart, "point", i, *response_.mutable_moved());
     const map::Snap& snap = snapped.snaps[i];

@@ -18,9 +18,12 @@ class PlaceJob {
   static std::span<const RegionId> regions_used() { return {}; }
   static std::span<const Coordinate> places_passed() { return {}; }
   static void append_places(std::vector<Coordinate>& /*places*/) {}
+  // The reply need then not read them again, to list those that were of no use.
+  bool heeds_all_hints() const { return heeds_all_hints_; }
 
  private:
   Response response_;
+  bool heeds_all_hints_ = false;
 };
 static_assert(PlainJob<PlaceJob>);
 

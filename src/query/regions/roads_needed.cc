@@ -66,9 +66,10 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
         match::is_in_trail(client::place_of(fix), client::place_of(point)))
       add(fix.lon(), fix.lat());
   }
-  const std::optional<match::TrailMemory> before = client::memory_before(map_.of(profile_), point);
-  if (before && match::is_in_trail(before->place(), client::place_of(point)))
-    add(before->place().lon(), before->place().lat());
+  if (point.previous_hint().empty()) return;
+  match::TrailMemory before;
+  if (client::recall(map_.of(profile_), point, before) && match::is_in_trail(before.place(), client::place_of(point)))
+    add(before.place().lon(), before.place().lat());
 }
 
 void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {

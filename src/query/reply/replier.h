@@ -48,7 +48,8 @@ class Replier {
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails(request));
     if constexpr (requires { response->ignored_hints(); }) {
-      if (response->snapshot().with_trails()) list_ignored_hints(staged, request, *response->mutable_ignored_hints());
+      if (response->snapshot().with_trails() && !heeds_all_hints(job))
+        list_ignored_hints(staged, request, *response->mutable_ignored_hints());
     }
     if constexpr (requires { request.with_range(); }) {
       if (request.with_range()) add_range(staged, *response);
@@ -72,6 +73,10 @@ class Replier {
     return job.places_passed();
   }
 
+  static bool heeds_all_hints(const auto& job) {
+    if constexpr (requires { job.heeds_all_hints(); }) return job.heeds_all_hints();
+    return false;
+  }
   static void list_ignored_hints(const Staged& staged, const auto& request, auto& list) {
     const map::Map& map = staged.costs.map().of(profile_in(request));
     const map::SnapRule& rule = snapshot::snap_rule_of(staged.snapshot->manifest);

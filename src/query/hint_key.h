@@ -1,0 +1,16 @@
+// The key that this process seals hints with. See journal/sealed-hints.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace kestrel::query {
+
+// Makes the key from the cluster's secret, so that its nodes trust each other's hints. Call it before any thread places
+// points. Until then the key is random.
+void derive_hint_key(std::string_view secret);
+
+// A map::Seal.
+uint64_t hash_with_hint_key(std::string_view bytes);
+
+}  // namespace kestrel::query
