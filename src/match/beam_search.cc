@@ -45,6 +45,7 @@ constexpr float kSettledMissCost = 4;
 constexpr float kSettledFitCost = 1;
 constexpr float kFarthestRoadM = 100;
 constexpr size_t kMostRoads = 32;
+constexpr size_t kLikelyRoads = 3;
 constexpr size_t kRoomStep = 6;
 
 constexpr float kUnknownAlongVariance = 1e5;
@@ -328,7 +329,11 @@ void BeamSearch::seed(float noise_variance, float extra_cost) {
   const std::span<const map::NearRoad> roads =
       map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, std::span{nearest}.first(breadth_.roads));
   const Lineage::Way way = kGrows ? set_out(0, Account::kFound) : 0;
-  for (const map::NearRoad& road : roads) graph_.load_ahead(road.forward.valid() ? road.forward : road.backward);
+  if (kGrows) {
+    graph_.load_ahead(roads.first(std::min(roads.size(), kLikelyRoads)));
+  } else {
+    for (const map::NearRoad& road : roads) graph_.load_ahead(road.forward.valid() ? road.forward : road.backward);
+  }
   for (const map::NearRoad& road : roads) {
     if (extra_cost + square(road.distance_m / sighting_.error_m) / 2 > limit_) return;
     for (const map::Position position : {road.forward_position(), road.backward_position()}) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/hot_path.h"
 #include "map/geometry.h"
 #include "map/spare_turns.h"
 
@@ -178,13 +179,13 @@ PieceId PieceGraph::slots_at(JunctionId junction) {
   return first;
 }
 
-[[gnu::flatten]] void PieceGraph::grow_along(SegmentId segment) {
+KESTREL_HOT_PATH void PieceGraph::grow_along(SegmentId segment) {
   size_t slot = slots_at(map_.segment(segment).tail).value;
   while (pieces_[slot].segment != segment) ++slot;
   if (pieces_[slot].length_m == 0) cut_segment(map_, segment, slot, pieces_);
 }
 
-[[gnu::flatten]] void PieceGraph::grow_beyond(PieceId last) {
+KESTREL_HOT_PATH void PieceGraph::grow_beyond(PieceId last) {
   const SegmentId from = pieces_[last.value].segment;
   const JunctionId head = map_.segment(from).head;
   // These are loaded side by side, as each is a miss or two away.
@@ -264,6 +265,24 @@ void PieceGraph::load_ahead(SegmentId segment) const {
     load_ahead(first);
     load_ahead(PieceId{first.value + 3});
   }
+}
+
+void PieceGraph::load_ahead(std::span<const map::NearRoad> roads) const {
+  const auto each = [&](const auto& load) {
+    for (const map::NearRoad& road : roads) load(map_.segment(road.forward.valid() ? road.forward : road.backward));
+  };
+  for (const map::NearRoad& road : roads) {
+    for (const SegmentId id : {road.forward, road.backward}) {
+      if (!id.valid()) continue;
+      prefetch(&map_.segment(id));
+      prefetch(&map_.arrays().first_turn[id.value]);
+    }
+  }
+  each([&](const map::Segment& segment) {
+    prefetch(&map_.road(segment.road));
+    for (const JunctionId end : {segment.tail, segment.head}) prefetch(&map_.arrays().first_out[end.value]);
+  });
+  each([&](const map::Segment& segment) { prefetch(map_.points(segment.road).data()); });
 }
 
 [[gnu::flatten]] Spot PieceGraph::spot_at(map::Position position) const {

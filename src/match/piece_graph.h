@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "map/map.h"
+#include "map/placing/snap.h"
 #include "match/first_pieces.h"
 #include "match/packed_pieces.h"
 
@@ -53,6 +53,8 @@ class PieceGraph {
   void load_ahead(PieceId id) const { packed_.load_ahead(id); }
   // Starts to load what `spot_at` needs for both directions of a segment's road.
   void load_ahead(SegmentId segment) const;
+  // The same for a graph that grows.
+  void load_ahead(std::span<const map::NearRoad> roads) const;
   // The piece is not valid for a segment beyond the rim.
   Spot spot_at(map::Position position) const;
   map::Position position_of(Spot spot) const;

@@ -27,7 +27,7 @@ constexpr int64_t kLeastTrailStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
 constexpr int64_t kBlindStepPercentOfAge = 20;
 
-// So few fixes settle a car that drives with a heading and a GPS this good, unless another road costs less than this.
+// So few fixes settle a car with a heading and a GPS this good, unless another road costs less than this.
 constexpr size_t kSettlingFixes = 3;
 constexpr float kSettlingErrorM = 10;
 constexpr float kSettledCost = 4;
@@ -155,8 +155,15 @@ std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixe
 std::vector<Whereabouts> settled_by_last(const map::Map& map, std::span<const Fix> fixes, TrailMemory* memory) {
   if (fixes.size() <= kSettlingFixes) return {};
   const Fix& now = fixes.back();
-  if (now.heading <= 0 || is_standing(now) || Receiver::claim_of(now) > kSettlingErrorM) return {};
-  std::vector<Whereabouts> places = filtered(map, thinned(fixes, kSettlingFixes, 0), true, memory);
+  if (now.heading <= 0 || Receiver::claim_of(now) > kSettlingErrorM) return {};
+  // Of a car that stands, the fixes that tell are those by which it came.
+  const auto halted = std::find_if_not(fixes.rbegin(), fixes.rend(), is_standing).base();
+  if (halted - fixes.begin() < 2) return {};
+  const std::span came{fixes.begin(), std::min(halted + 1, fixes.end())};
+  std::vector<Fix> last = thinned(came, kSettlingFixes, 0);
+  if (now.unix_ms - last.back().unix_ms > 2 * kArrivalMs) return {};
+  if (came.size() < fixes.size()) last.push_back(now);
+  std::vector<Whereabouts> places = filtered(map, last, true, memory);
   // Earlier fixes do not tell whether a car is just before a junction or just beyond it.
   const auto is_rival = [&](const Whereabouts& one) {
     const map::Segment &best = map.segment(places.front().position.segment), &other = map.segment(one.position.segment);
@@ -203,18 +210,19 @@ map::Pin within_restriction(const map::Map& map, std::span<const Fix> fixes, std
   return pin;
 }
 
-// Moves a memory on to a fix. Returns whether its places are then that fix's, and rest on earlier fixes too.
-bool step(const map::Map& map, TrailMemory& memory, Fix fix) {
+// Moves a memory on to a fix. If its places are then that fix's, and rest on earlier fixes too, returns roughly how far
+// the first is from it.
+std::optional<float> step(const map::Map& map, TrailMemory& memory, Fix fix) {
   int64_t elapsed_ms = fix.unix_ms - memory.unix_ms();
   const bool is_recent = memory.unix_ms() != 0 && std::abs(elapsed_ms) <= kLongestMoveMs;
   const bool is_near = is_recent && is_in_trail(memory.place(), fix.place);
   // A fix that comes late, or one that no car could have got to, must not cost the driver the memory.
   if (is_recent && (elapsed_ms < 0 || (elapsed_ms == 0 && fix.place != memory.place()))) {
-    if (!memory.follows_late_fix(fix.unix_ms)) return false;
+    if (!memory.follows_late_fix(fix.unix_ms)) return std::nullopt;
     elapsed_ms = fix.unix_ms - memory.unix_ms();
   }
   memory.forget_late_fix();
-  if (is_recent && !is_near && memory.pass_over()) return false;
+  if (is_recent && !is_near && memory.pass_over()) return std::nullopt;
   if (!is_near || memory.unix_ms() == 0) memory = {};
 
   auto& [graph, follower, copies] = trail_workspace(map);
@@ -228,13 +236,18 @@ bool step(const map::Map& map, TrailMemory& memory, Fix fix) {
   memory.keep(graph, trace, copies);
   // A run of strays makes the filter start anew, and so lose what the car had entered.
   if (move && !move->path.is_known() && has_past) memory.enter(map, entered.front());
-  return has_past && (move || !is_news);
+  if (!has_past || (is_news && !move)) return std::nullopt;
+  const Spot spot = trace.hypotheses().front().spot;
+  const Piece& piece = graph.at<true>(spot.piece);
+  return (trace.motion().frame_at(fix.place).to_metres(piece.start) + piece.direction() * spot.along_m).length();
 }
 
 }  // namespace
 
 bool is_within(Coordinate one, Coordinate other, double limit_m) {
   constexpr int32_t kFlatUpToY = 800'000'000;
+  const int64_t most_units = std::abs(int64_t{one.x} - other.x) + std::abs(int64_t{one.y} - other.y);
+  if (static_cast<double>(most_units) * kMetresPerUnit < limit_m) return true;
   const double flat_m = map::Ruler{one, other}.metres(one, other);
   const bool is_clear = std::abs(flat_m - limit_m) > 0.01 * limit_m && std::abs(one.y) < kFlatUpToY;
   return (is_clear ? flat_m : distance_m(one, other)) <= limit_m;
@@ -261,10 +274,12 @@ map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin
 }
 
 map::Pin pin_after(const map::Map& map, TrailMemory& memory, Fix fix, map::Pin pin) {
-  if (!step(map, memory, fix)) return pin;
+  const std::optional<float> off_m = step(map, memory, fix);
+  if (!off_m) return pin;
   const std::span<const Whereabouts> places = memory.places();
   const float furthest_m = std::max(kFurthestFromFixM, kFurthestFromFixErrors * Receiver::claim_of(fix));
-  if (!is_within(map::place_at(map, places.front().position), fix.place, furthest_m)) return pin;
+  if (*off_m > furthest_m / 2 && !is_within(map::place_at(map, places.front().position), fix.place, furthest_m))
+    return pin;
   pin = pin_at(map, places, pin);
   if (const std::optional<SegmentId> copy = copy_on(pin.road.segment, places); pin.heading && copy && copy->valid())
     pin.road.segment = *copy;

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/hot_path.h"
 #include "map/geometry.h"
 #include "map/loads.h"
 #include "map/paging/pager.h"
@@ -181,7 +182,7 @@ void TrailMemory::visit(auto& memory, auto& field) {
   field.template whole<2>(memory.late_units_);
 }
 
-[[gnu::flatten]] std::string TrailMemory::text() const {
+KESTREL_HOT_PATH std::string TrailMemory::text() const {
   if (trace_.receiver().claimed_m() == 0 || unix_ms() >> 48 != 0) return {};
   std::array<char, kHeadDigits + kMostPlaces * kPlaceDigits> text;
   MemoryWriter field{text.data()};
@@ -200,7 +201,7 @@ void TrailMemory::visit(auto& memory, auto& field) {
   return {text.data(), field.end()};
 }
 
-[[gnu::flatten]] bool TrailMemory::read(const map::Map& map, std::string_view text) {
+KESTREL_HOT_PATH bool TrailMemory::read(const map::Map& map, std::string_view text) {
   if (text.size() < kHeadDigits || (text.size() - kHeadDigits) % kPlaceDigits != 0 ||
       text.size() > kHeadDigits + kMostPlaces * kPlaceDigits)
     return false;

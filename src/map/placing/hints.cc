@@ -52,6 +52,9 @@ constexpr size_t kChecksum = kChecksumDigits;
 constexpr size_t kShortTrail = 4;
 constexpr size_t kShortHeading = 2;
 constexpr size_t kShortStep = 3;
+// No hint that has a memory is so short.
+constexpr size_t kShortDigits =
+    kFlags + kShortTrail + kShortHeading + 2 * kShortStep + kPosition + kChecksum + kSealDigits;
 constexpr size_t kMostDigits =
     kFlags + 5 * kWord + kEast + kNorth + (1 + Snap::kMaxPositions) * kPosition + kChecksum + kSealDigits;
 
@@ -79,7 +82,9 @@ uint64_t seal_of(const Map& map, const Pin& asked, std::string_view text, Seal s
     std::array<char, kMostDigits> text;
   } covered;
   const uint64_t kind = uint64_t{static_cast<uint8_t>(map.profile())} << 32 | asked.rule->version << 1;
-  covered.setting = hash64(map.id(), kind | uint32_t{asked.curb});
+  std::array<uint64_t, 2> id;
+  std::memcpy(id.data(), map.id().data(), sizeof id);
+  covered.setting = mix64(id[0] ^ kind ^ uint32_t{asked.curb}) ^ id[1];
   covered.place = asked.place;
   covered.heading = heading_word(asked);
   covered.radius_m = asked.radius_m;
@@ -339,7 +344,7 @@ std::string vouched_for(std::string_view hint) { return voucher() + std::string{
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal) {
   if (pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const bool is_vouched_for = drop_voucher(hint);
-  hint = hint.substr(0, hint.find(kBeforeMemory));
+  if (hint.size() != kShortDigits) hint = hint.substr(0, hint.find(kBeforeMemory));
   const HintGives given = take_one(map, hint, is_vouched_for, seal, pin, snap);
   return given != HintGives::kNothing ? given : take_any_of(map, hint, seal, pin, snap);
 }
