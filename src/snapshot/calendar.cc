@@ -21,6 +21,8 @@ constexpr Duration kAwayAfter = 5s;
 constexpr Duration kLeastStep = 1s;
 constexpr int64_t kAgreeWithinMs = to_ms(1min);
 constexpr int64_t kKeepAwayWithinMs = to_ms(10s);
+// Were the senders wrong, a right clock's fixes would look this late. They would then mark their place, but be kept.
+constexpr int64_t kMostTakenBackMs = to_ms(15min);
 
 }  // namespace
 
@@ -35,6 +37,8 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
     const std::optional<Timekeeper::Run> run = timekeeper_.run();
     reply.set_resumed_stamp_ms(run ? to_ms(run->resumed) : -1);
     if (run && timekeeper_.has_dates()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
+    if (const std::optional<int64_t> offset_ms = senders_.offset_ms())
+      reply.set_senders_unix_ms(boot_ms() + *offset_ms);
     call.reply(reply);
   });
   scope_.spawn(keep_asking());
@@ -74,6 +78,26 @@ Result<Calendar::Now> Calendar::now() const {
              run->resumed};
 }
 
+std::optional<int64_t> Calendar::senders_lead_ms(Moment now) const {
+  const std::lock_guard lock{mutex_};
+  const std::optional<int64_t> offset_ms = std::max(senders_.offset_ms(), peers_senders_offset_ms_);
+  return offset_ms ? std::optional{boot_ms() + *offset_ms - to_ms(now.stamp)} : std::nullopt;
+}
+
+Result<Moment> Calendar::now_for_fixes() const {
+  const Result<Now> time = now();
+  if (!time) return error_of(time);
+  Moment moment = time->moment;
+  std::unique_lock lock{mutex_};
+  const int64_t set_back_ms = std::min(timekeeper_.highest_lead_ms() - moment.lead_ms(), kMostTakenBackMs);
+  if (timekeeper_.follows_calendar() || set_back_ms <= to_ms(kLeastStep)) return moment;
+  const std::optional<int64_t> remembered_ms = timekeeper_.earlier_senders_lead_ms();
+  lock.unlock();
+  if (const std::optional<int64_t> lead_ms = std::max(senders_lead_ms(moment), remembered_ms))
+    moment.unix_ms += std::min(slowness_ms(*lead_ms - moment.lead_ms()), set_back_ms);
+  return moment;
+}
+
 void Calendar::note_committed(const pb::Manifest& manifest) {
   // A clock that is behind a stored seal is not followed until a majority bears it out.
   for (const pb::Seal& seal : manifest.seals())
@@ -95,6 +119,9 @@ void Calendar::follow_calendar() {
 
 void Calendar::keep_time() {
   const std::lock_guard lock{mutex_};
+  peers_senders_offset_ms_.reset();
+  for (const auto& [url, reading] : readings_)
+    peers_senders_offset_ms_ = std::max(peers_senders_offset_ms_, reading.senders_offset_ms);
   follow_calendar();
   if (!timekeeper_.run() && !timeless_since_) timeless_since_ = scope_.now();
   if (!timekeeper_.run() && may_resume()) timekeeper_.resume(unix_ms(), scope_.now());
@@ -146,7 +173,9 @@ void Calendar::ask(const std::string& url) {
     // A reply that waited, as in a paused node's socket, does not say when the clock was read.
     const Duration round_trip = scope_.now() - sent;
     if (!reply || round_trip >= kTimeout) return;
-    readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent};
+    const int64_t read_ms = to_ms(sent.time_since_epoch() + round_trip / 2);
+    Reading& reading = readings_[url] = {reply->unix_ms() - read_ms, sent};
+    if (reply->senders_unix_ms() != 0) reading.senders_offset_ms = reply->senders_unix_ms() - read_ms;
     // A peer that gives no stamp follows the calendar, as this node then does too.
     const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
     if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {

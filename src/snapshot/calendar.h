@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/scope.h"
+#include "snapshot/senders_clock.h"
 #include "snapshot/timekeeper.h"
 
 namespace kestrel::snapshot {
@@ -17,7 +18,9 @@ namespace kestrel::snapshot {
 // minority's may step or be wrong. With no such majority the time is not known, and nothing guesses it. The same
 // calls between the nodes carry the cluster's time, for the Timekeeper.
 //
-// Belongs to its loop, apart from the constructor, check_agreed(), unix_ms() and now().
+// They carry the senders' clocks too, which are the only witness against a calendar that is slow as a whole.
+//
+// Belongs to its loop, apart from the constructor, check_agreed(), unix_ms(), now() and what concerns senders.
 class Calendar {
  public:
   // `voters` gives the ingest nodes' URLs, or none while the store has not named them.
@@ -48,6 +51,13 @@ class Calendar {
   };
   // Fails with `unavailable` in a node's first moments.
   Result<Now> now() const;
+  // Takes the times that a sample of new fixes have, or a vendor's file. It changes no reading of the calendar.
+  void note_senders(std::span<const int64_t> unix_ms) const { senders_.note(unix_ms, this->unix_ms(), scope_.now()); }
+  // How far the senders of any ingest node lead the cluster's time at that moment. Empty until any have been heard.
+  std::optional<int64_t> senders_lead_ms(Moment now) const;
+  // The moment by which to judge how late a fix is. It takes back a step back of the calendar as far as the senders'
+  // clocks deny that step. It never passes a time that the calendar has had, so fast phones alone change nothing.
+  Result<Moment> now_for_fixes() const;
   // Takes the committed manifests that this node learns of. A blank one says that there is none.
   void note_committed(const pb::Manifest& manifest);
   // Whether this is the only ingest node.
@@ -58,6 +68,8 @@ class Calendar {
     // The peer's calendar less our BootClock, which stays true while it is away.
     int64_t offset_ms = 0;
     Instant taken;
+    // Likewise for the clock of its senders.
+    std::optional<int64_t> senders_offset_ms;
   };
 
   struct Votes {
@@ -93,9 +105,11 @@ class Calendar {
   std::atomic<int64_t> offset_ms_{0};
   // How far apart the clocks are, or 0 if a majority agrees.
   std::atomic<int64_t> dispute_ms_{kUnread};
-  // Other threads read the timekeeper.
+  mutable SendersClock senders_;
+  // Other threads read the timekeeper and the peers' senders.
   mutable std::mutex mutex_;
   Timekeeper timekeeper_;
+  std::optional<int64_t> peers_senders_offset_ms_;
   // Since then, this node has known of no run of the cluster's time.
   std::optional<Instant> timeless_since_;
   net::Scope scope_;

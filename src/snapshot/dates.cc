@@ -1,5 +1,7 @@
 #include "snapshot/dates.h"
 
+#include "snapshot/senders_clock.h"
+
 namespace kestrel::snapshot {
 
 void set_made(Moment made, pb::Seal& seal) {
@@ -27,11 +29,9 @@ void set_received(Moment received, pb::Override& entry) {
 }
 
 void note_restored(pb::Override& entry) {
-  // No run of this cluster has that tag.
-  constexpr RunTag kOfAnotherCluster = 1 << kRunTagBits;
   const int64_t unix_ms = entry.about().set_unix_ms();
   entry.clear_received();
-  if (entry.about().measured_unix_ms() != 0) set_received({stamp_from_ms(unix_ms), unix_ms, kOfAnotherCluster}, entry);
+  if (entry.about().measured_unix_ms() != 0) set_received({stamp_from_ms(unix_ms), unix_ms, kOfAnotherCalendar}, entry);
 }
 
 Timeline timeline_of(const pb::Timeline& stored) {
@@ -41,11 +41,16 @@ Timeline timeline_of(const pb::Timeline& stored) {
   return timeline;
 }
 
-void extend_timeline(Moment now, Stamp resumed, pb::Timeline& stored) {
+void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored) {
   Timeline timeline = timeline_of(stored);
   // A calendar that was set back while all nodes were down has dated nothing before they came back.
   timeline.note(now, std::max(stamp_from_ms(stored.noted_stamp_ms()), resumed));
-  stored.Clear();
+  if (stored.resumed_stamp_ms() != to_ms(resumed)) stored.clear_has_heard_senders();
+  if (senders_lead_ms && (!stored.has_heard_senders() || *senders_lead_ms > stored.senders_lead_ms())) {
+    stored.set_senders_lead_ms(*senders_lead_ms);
+    stored.set_has_heard_senders(true);
+  }
+  stored.clear_periods();
   stored.set_resumed_stamp_ms(to_ms(resumed));
   stored.set_lead_ms(timeline.lead_ms);
   stored.set_noted_stamp_ms(to_ms(now.stamp));
@@ -55,6 +60,15 @@ void extend_timeline(Moment now, Stamp resumed, pb::Timeline& stored) {
     out.set_lead_ms(period.lead_ms);
     out.set_doubt_ms(period.doubt_ms);
   }
+}
+
+std::optional<Stamp> date_from_earlier_run(Moment received, int64_t measured_unix_ms, const pb::Timeline& stored) {
+  if (!stored.has_heard_senders() || received.run == kOfAnotherCalendar) return std::nullopt;
+  const Timeline timeline = timeline_of(stored);
+  const Stamp date = received.date_of(measured_unix_ms);
+  const int64_t true_lead_ms = timeline.lead_ms + slowness_ms(stored.senders_lead_ms() - timeline.lead_ms);
+  // Readers add the timeline's own doubt.
+  return date - (timeline.earliest(date) - timeline.earliest(date, true_lead_ms));
 }
 
 }  // namespace kestrel::snapshot

@@ -1,6 +1,8 @@
 // The dates in manifests, seals and requests, as the types of base/stamp.h.
 #pragma once
 
+#include <optional>
+
 #include "base/timeline.h"
 #include "snapshot/snapshot.pb.h"
 
@@ -20,11 +22,16 @@ Moment moment_of(const pb::SealRequest& request);
 // When an override came to the cluster.
 Moment received_at(const pb::Override& entry);
 void set_received(Moment received, pb::Override& entry);
+// No run has this tag. A file with it came by a calendar of which this cluster's timeline knows nothing.
+constexpr RunTag kOfAnotherCalendar = 1 << kRunTagBits;
 // Marks a vendor's file as from another cluster, whose time means nothing here and whose calendar may have been ahead.
 void note_restored(pb::Override& entry);
 
 Timeline timeline_of(const pb::Timeline& stored);
 // Brings a manifest's timeline up to the present, in the run that began at `resumed`.
-void extend_timeline(Moment now, Stamp resumed, pb::Timeline& stored);
+void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored);
+// The date of a vendor's file that this cluster received in an earlier run. The calendar may be slow after a power cut,
+// so it is empty until the senders' clocks have shown how long that lasted.
+std::optional<Stamp> date_from_earlier_run(Moment received, int64_t measured_unix_ms, const pb::Timeline& stored);
 
 }  // namespace kestrel::snapshot

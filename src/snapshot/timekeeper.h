@@ -35,6 +35,10 @@ class Timekeeper {
   bool has_dates() const { return id_ > 0U; }
   // Whether new dates are still by the calendar. See kClusterTimeLevel.
   bool follows_calendar() const { return follows_calendar_; }
+  // The most by which the calendar has led the cluster's time, as far as the newest manifest tells.
+  int64_t highest_lead_ms() const { return highest_lead_ms_; }
+  // How far the senders' clocks led it in an earlier run, until a manifest says that they were heard in this one.
+  std::optional<int64_t> earlier_senders_lead_ms() const;
 
   // Takes committed manifests in any order. A blank one says that there is none.
   void note(const pb::Manifest& manifest);
@@ -52,6 +56,9 @@ class Timekeeper {
   Stamp resumed_;
   Stamp latest_;
   int64_t lead_ms_ = 0;
+  int64_t highest_lead_ms_ = 0;
+  std::optional<int64_t> senders_lead_ms_;
+  bool has_heard_senders_ = false;
   // By the start of each run that has been heard of.
   std::map<Stamp, int64_t> offsets_ms_;
 };

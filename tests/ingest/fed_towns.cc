@@ -13,7 +13,7 @@ Moment FedTowns::now() const {
 }
 
 void FedTowns::note_time() {
-  snapshot::extend_timeline(now(), snapshot::timeline_of(timeline_).resumed, timeline_);
+  snapshot::extend_timeline(now(), snapshot::timeline_of(timeline_).resumed, std::nullopt, timeline_);
   tracker_->set_timeline(snapshot::timeline_of(timeline_));
 }
 

@@ -150,6 +150,36 @@ class OneTime : public testing::TestWithParam<uint64_t> {
   Instant last_news_;
 };
 
+// The cyclists are prompt, and count for no place of the cars.
+TEST_P(OneTime, NoStepBackHidesALateFeedBesideAPromptOne) {
+  const Duration lateness = world_.between(30s, 200s);
+  cluster_.drivers.lateness = lateness;
+  cluster_.riders = {.kmh = 15, .vehicle = "bicycle"};
+  world_.run_for(40s);
+  int dated = 0;
+  for (int event = 0; event < 8 && !HasFailure(); ++event) {
+    const size_t kind = event == 0 ? 0 : below(5);
+    Machine& machine = below(2) == 0 ? *cluster_.ingest[below(3)] : *cluster_.traffic[below(2)];
+    if (kind < 2 && error_ > -10min) step_all(-world_.between(10s, 280s));
+    if (kind == 2) step_all(-error_);
+    if (kind > 2) {
+      const std::vector<Machine*> machines = kind == 3 ? std::vector{&machine} : cluster_.ingest;
+      for (Machine* one : machines) one->cut_power();
+      world_.run_for(world_.between(1s, 30s));
+      for (Machine* one : machines) one->start();
+    }
+    for (int look = 0; look < 25; ++look) {
+      world_.run_for(1s);
+      const std::optional<Instant> as_of = claimed(Profile::kCar);
+      if (!as_of) continue;
+      ++dated;
+      ASSERT_LE(to_ms(*as_of - (world_.now() - lateness)), to_ms(kTolerance))
+          << "event " << event << " of kind " << kind;
+    }
+  }
+  EXPECT_GT(dated, 50);
+}
+
 TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
   cluster_.assign(cluster_.traffic);
   cluster_.place_both_maps(true);

@@ -303,6 +303,29 @@ TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBett
   EXPECT_TRUE(watch(20s)) << last_mark_;
 }
 
+TEST_P(SourcesOnSeeds, AYoungFileOutlastsAPowerCut) {
+  cluster_.emplace(GetParam());
+  cluster_->drivers.sending = false;
+  watch(20s);
+  send_file("acme", true, world().between(0s, 100s));
+  watch(15s);
+  std::vector<Machine*> machines{cluster_->traffic[0], cluster_->traffic[1], cluster_->query};
+  std::ranges::copy(cluster_->ingest, std::back_inserter(machines));
+  for (Machine* machine : machines) machine->cut_power();
+  const Duration down = world().between(1s, 200s);
+  world().run_for(down);
+  if (below(2) == 0) step_clocks(-down);
+  for (Machine* machine : machines) machine->start();
+  watch(15s);
+  cluster_->drivers.sending = true;
+  const SegmentId west = map::opposite_of(SimulatedCluster::map(), SimulatedCluster::street(kBlocks[0]));
+  for (int look = 0; look < 12; ++look) {
+    watch(2s);
+    ASSERT_EQ(cluster_->speed(west).kmh(), kFirstFileKmh) << "look " << look;
+  }
+  EXPECT_TRUE(watch(2s)) << last_mark_;
+}
+
 INSTANTIATE_TEST_SUITE_P(, SourcesOnSeeds, testing::ValuesIn(simulation::seeds(6)), testing::PrintToStringParamName());
 
 }  // namespace

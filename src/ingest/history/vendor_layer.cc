@@ -29,15 +29,22 @@ VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request,
     if (const int64_t unix_ms = entry.about().measured_unix_ms(); unix_ms != 0) {
       const Moment received = snapshot::received_at(entry);
       if (timeline.can_date(received)) dated_runs_.insert(received.run);
-      file = {&entry, received.date_of(unix_ms), !dated_runs_.contains(received.run)};
+      const std::optional<Stamp> date = dated_runs_.contains(received.run)
+                                            ? received.date_of(unix_ms)
+                                            : snapshot::date_from_earlier_run(received, unix_ms, request.timeline());
+      file = {&entry, date.value_or(received.date_of(unix_ms)), !date};
     }
     const bool is_old = file.measured && timeline.earliest(*file.measured) < now - traffic::Places::kOldAfter;
     if (!is_old && blobs.contains(entry.blob())) files.push_back(file);
   }
   const auto is_dated = [](const File& file) { return file.measured && !file.is_of_unknown_age; };
-  if (std::ranges::any_of(files, &File::is_of_unknown_age) &&
+  const auto is_never_dated = [&](const File& file) {
+    return file.is_of_unknown_age &&
+           (!request.has_timeline() || snapshot::received_at(*file.entry).run == snapshot::kOfAnotherCalendar);
+  };
+  if (std::ranges::any_of(files, is_never_dated) &&
       (has_new_probes || std::ranges::any_of(files, is_dated) || has_had_dated_probes(request, timeline.resumed))) {
-    std::erase_if(files, std::mem_fn(&File::is_of_unknown_age));
+    std::erase_if(files, is_never_dated);
   }
   std::ranges::stable_sort(files, {}, &File::measured);
   std::ranges::reverse(files);

@@ -12,8 +12,9 @@ namespace kestrel::ingest {
 // The vendors' live speeds that a region uses, and the ages that belong to them. A file that is known to be too old is
 // left out. On each road the one that was measured last prevails, and one with no time gives way to all that have one.
 //
-// A file from a backup, or from before every ingest node restarted, may be older than it seems by any time. The region
-// uses it only until there is anything of known age, and its answers are marked meanwhile.
+// A file from before every ingest node restarted is of unknown age until the senders' clocks have been heard, and
+// marks the region's answers meanwhile. Nothing ever dates one from a backup, so the region uses that only until there
+// is anything of known age.
 class VendorLayer {
  public:
   struct File {

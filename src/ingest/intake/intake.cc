@@ -70,6 +70,7 @@ void Intake::push(const net::ExchangePtr& exchange) {
   if (const Result<> whole = replica_.status()->check_whole(); !whole) return exchange->fail(whole.error());
   Result<PackedBatch> batch = decode_and_pack(*exchange);
   if (!batch) return exchange->fail(batch.error());
+  calendar_.note_senders(batch->sampled_unix_ms);
   if (const Result<> admitted = admit(*batch); !admitted) return exchange->fail(admitted.error());
 
   auto acknowledge = [this, exchange, regions = std::move(batch->regions), map = batch->entry.map(),
@@ -92,9 +93,8 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   if (!by) return error_of(by);
   // A sender repeats a batch that was refused, but no probe that a wrong clock has rejected or misdated.
   if (const Result<> agreed = calendar_.check_agreed(); !agreed) return error_of(agreed);
-  const Result<Moment> now = by->level < snapshot::kClusterTimeLevel
-                                 ? Moment{calendar_.unix_ms()}
-                                 : calendar_.now().map([](const auto& time) { return time.moment; });
+  const Result<Moment> now =
+      by->level < snapshot::kClusterTimeLevel ? Moment{calendar_.unix_ms()} : calendar_.now_for_fixes();
   if (!now) return error_of(now);
   const DriverHasher& hasher = by->hasher;
   if (!exchange.request().has_type(net::kJsonType)) {

@@ -205,7 +205,9 @@ class Packer {
       const size_t fixes = packed_[region].size() / traffic::kPackedFixBytes;
       if (seconds > kUsualWorkS * static_cast<float>(fixes)) extra_work.push_back({region, seconds});
     }
-    return PackedBatch{store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work)};
+    if (batch.is_backfill) sampled_unix_ms_.clear();
+    return PackedBatch{store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work),
+                       std::move(sampled_unix_ms_)};
   }
 
  private:
@@ -233,6 +235,7 @@ class Packer {
       rejected.set_index(count_);
       rejected.set_reason(packed.error().message);
     }
+    if (!waiting_.empty()) sampled_unix_ms_.push_back(waiting_.back().unix_ms);
     waiting_.clear();
   }
 
@@ -293,6 +296,7 @@ class Packer {
   boost::container::static_vector<ProbeView, kGroup> waiting_;
   std::map<RegionId, std::vector<uint16_t>> sequences_;
   std::map<RegionId, float> extra_work_s_;
+  std::vector<int64_t> sampled_unix_ms_;
   v1::PushProbesResponse reply_;
   int count_ = 0;
 };

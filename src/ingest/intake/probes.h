@@ -38,6 +38,8 @@ struct PackedBatch {
   v1::PushProbesResponse reply;
   // For the parts that are much slower to match than usual.
   std::vector<ExtraWork> extra_work;
+  // The times of a few of its probes, rejected ones too. A backfill has none.
+  std::vector<int64_t> sampled_unix_ms;
 };
 
 // A bad probe costs the batch nothing but itself. Fails only if there are too many, or the sender's name is too

@@ -97,6 +97,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (!map) co_return error_of(map);
   const Result<int64_t> now = co_await sure_time();
   if (!now) co_return error_of(now);
+  if (const int64_t measured_unix_ms = request.vendor().measured_unix_ms(); measured_unix_ms != 0)
+    calendar_.note_senders({&measured_unix_ms, 1});
   const Result<snapshot::Calendar::Now> received = calendar_.now();
   if (!received) co_return error_of(received);
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);

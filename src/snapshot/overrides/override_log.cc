@@ -123,6 +123,8 @@ bool says_the_same(pb::Manifest one, pb::Manifest other) {
     manifest->clear_rest_ms();
     manifest->mutable_provenance()->clear_drawn_unix_ms();
     manifest->mutable_timeline()->clear_noted_stamp_ms();
+    manifest->mutable_timeline()->clear_senders_lead_ms();
+    manifest->mutable_timeline()->clear_has_heard_senders();
     pb::OverrideTable& table = *manifest->mutable_overrides();
     table.clear_coverage();
     table.clear_looming();

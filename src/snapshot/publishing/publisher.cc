@@ -62,7 +62,7 @@ void undate_vendors(Stamp before, pb::OverrideTable& table) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     const Moment received = received_at(entry);
     if (entry.about().action() == kVendorAction && received.stamp < before)
-      set_received({received.stamp, received.unix_ms, RunTag{1 << kRunTagBits}}, entry);
+      set_received({received.stamp, received.unix_ms, kOfAnotherCalendar}, entry);
   }
 }
 
@@ -213,7 +213,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   pace_.begin_round(manifest, scope_.now());
   note_provenance(accepted->era, unix_ms, manifest);
   if (level_of(manifest) >= kClusterTimeLevel)
-    extend_timeline(time->moment, time->resumed, *manifest.mutable_timeline());
+    extend_timeline(time->moment, time->resumed, calendar_.senders_lead_ms(time->moment), *manifest.mutable_timeline());
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (level_of(manifest) < kClusterTimeLevel)
