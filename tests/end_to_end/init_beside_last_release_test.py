@@ -21,7 +21,12 @@ class InitBesideAnOldQueryNode(Nodes):
         self.start(*ALL)
         succeed("init", "--ingest", self.urls(*ALL), *origin)
         self.await_snapshot_of_a_new_batch("i0")
-        self.assertNotIn("is stopped", run("status", "--url", self.url("i0")).stdout)
+
+        def status():
+            text = run("status", "--url", self.url("i0")).stdout
+            return text if "q0" in text else None
+
+        self.assertNotIn("is stopped", wait_for("word from the old query node", status))
 
     def overrides(self):
         def listing():

@@ -486,8 +486,8 @@ class CheckerTest(unittest.TestCase):
         for ahead, broken in (-20, set()), (-3, {"O6"}):
             self.assertEqual(Story().step(441, 445, ahead=ahead).change("expired", value=32).broken(), broken)
 
-    def test_slow_clocks_may_hide_no_more_of_a_feeds_lateness_than_they_are_slow(self):
-        for age, broken in (10_000, set()), (8000, {"A8"}):
+    def test_slow_clocks_may_hide_none_of_a_feeds_lateness(self):
+        for age, broken in (30_000, set()), (10_000, {"A8"}):
             story = Story().step(100, 140, ahead=-20).add("", "feed", 100, town="late", newest=100)
             self.assertEqual(story.answer("", "visit", 130, town="late", age=age).broken(), broken)
 

@@ -58,11 +58,7 @@ def feeds(judge):
             judge.holds("A8", a.degraded, a, "no car has ever moved there")
         elif least > 10:
             why = f"95% of its cars were last heard of {least:.0f} s before"
-            # A feed that is as late as most clocks are slow looks prompt. The manual gives this bound.
-            hidden = judge.leads(a.t0 - judge.record.run.degraded_after, a.t1)[0] * (a.town in ("late", "later"))
-            judge.holds("A8", a.degraded or a.age / 1000 >= least - hidden - 1.5, a, why)
-            if hidden and not a.degraded and a.age / 1000 < least - 1.5:
-                judge.note("ages of a late feed that slow clocks made too low", a, why)
+            judge.holds("A8", a.degraded or a.age / 1000 >= least - 1.5, a, why)
         elif a.town == "healthy" and judge.at(a).calm and a.t0 > judge.record.begin + RECOVERY:
             judge.timely("L6", not a.degraded, a, ample=True)
         if a.town == "outage" and (unheard := a.t0 - last_jam.before(a.t1)) > STALE and showed:
