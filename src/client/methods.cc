@@ -38,9 +38,15 @@ bool may_wait_for_costs(const v1::BatchRequest& request) {
   });
 }
 
+uint32_t via_in(const v1::MatrixRequest& request) {
+  uint32_t count = 0;
+  for (const v1::Point& source : request.sources()) count += source.via_size();
+  return count;
+}
+
 uint32_t work_of(const v1::MatrixRequest& request) {
   const uint32_t pairs = static_cast<uint32_t>(request.sources_size()) * request.targets_size();
-  return (1 + pairs / 7) * (request.with_distances() ? 2 : 1) + kWorkOfTrail * trails_in(request);
+  return (1 + pairs / 7 + via_in(request)) * (request.with_distances() ? 2 : 1) + kWorkOfTrail * trails_in(request);
 }
 
 uint32_t work_of(const v1::RouteRequest& request) {
@@ -68,7 +74,7 @@ bool is_bulk(const v1::MatrixRequest& request) {
   // Distances cost about ten times as much as times. A matching call stays quick with them.
   const int64_t most_pairs = request.with_distances() && request.targets_size() > 1 ? 10 : 100;
   return int64_t{request.sources_size()} * request.targets_size() > most_pairs ||
-         request.sources_size() + request.targets_size() > 101 ||
+         request.sources_size() + request.targets_size() > 101 || via_in(request) > 100 ||
          (request.targets_size() > 1 && kWorkOfTrail * trails_in(request) > kMostQuickWork);
 }
 

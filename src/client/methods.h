@@ -51,6 +51,8 @@ constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
 bool may_wait_for_costs(const auto& request) { return !asks_for_live_costs(request); }
 bool may_wait_for_costs(const v1::BatchRequest& request);
 
+// The points in all its sources' `via`.
+uint32_t via_in(const v1::MatrixRequest& request);
 // What a small call costs a node, roughly, counted in single trips.
 uint32_t work_of(const v1::MatrixRequest& request);
 uint32_t work_of(const v1::RouteRequest& request);

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/metric.h"
+#include "client/methods.h"
 #include "client/points.h"
 #include "match/tidy.h"
 #include "snapshot/snapshot.pb.h"
@@ -36,29 +37,46 @@ Result<> check_metric(const auto& request) {
   return metric_of(request).and_then([&](const MetricId&) { return check_time(request); });
 }
 
-Result<> check_has_no_profile(std::string_view field, const v1::Point& point) {
-  if (point.profile().empty()) return {};
-  return error(Code::kInvalidArgument, "{}: only a source of a matrix may have a profile of its own", field);
+// Some fields are only for a matrix's source, or for a point of its `via`.
+Result<> check_is_plain(std::string_view field, const v1::Point& point, bool may_dwell = false) {
+  if (!point.profile().empty() || !point.via().empty()) {
+    return error(Code::kInvalidArgument, "{}: only a source of a matrix may have {}", field,
+                 point.via().empty() ? "a profile of its own" : "a via");
+  }
+  if (point.dwell_ms() <= (may_dwell ? kMaxDwellMs : 0)) return {};
+  return may_dwell ? error(Code::kInvalidArgument, "{}: dwellMs {} exceeds a day", field, point.dwell_ms())
+                   : error(Code::kInvalidArgument, "{}: only a point of a via may have dwellMs", field);
 }
 
-Result<> check_have_no_profiles(std::string_view field, const Points& points) {
+Result<> check_are_plain(std::string_view field, const Points& points, bool may_dwell = false) {
   for (const v1::Point& point : points) {
-    if (!point.profile().empty()) return check_has_no_profile(field, point);
+    if (Result<> plain = check_is_plain(field, point, may_dwell); !plain) return plain;
   }
   return {};
 }
 
-Result<> check_own_profiles(const Points& sources) {
+Result<> check_sources(const Points& sources) {
+  int all_via = 0;
   for (int i = 0; i < sources.size(); ++i) {
-    if (sources[i].profile().empty()) continue;
-    if (const Result<Profile> own = parse_profile(sources[i].profile()); !own)
+    const v1::Point& source = sources[i];
+    if (source.profile().empty() && source.via().empty() && source.dwell_ms() == 0) continue;
+    if (const Result<Profile> own = parse_profile(source.profile()); !own)
       return error(Code::kInvalidArgument, "sources[{}].{}", i, own.error().message);
+    if (source.dwell_ms() != 0)
+      return error(Code::kInvalidArgument, "sources[{}]: only a point of a via may have dwellMs", i);
+    if (source.via_size() > kMaxViaOfSource)
+      return error(Code::kInvalidArgument, "sources[{}].via: has {} points, and may have {}", i, source.via_size(),
+                   kMaxViaOfSource);
+    if (const Result<> plain = check_are_plain("via", source.via(), true); !plain)
+      return error(Code::kInvalidArgument, "sources[{}].{}", i, plain.error().message);
+    all_via += source.via_size();
   }
-  return {};
+  if (all_via <= kMaxViaOfMatrix) return {};
+  return error(Code::kInvalidArgument, "a matrix with {} points in via exceeds {}; split it", all_via, kMaxViaOfMatrix);
 }
 
 Result<> check_point(std::string_view field, bool given, const v1::Point& point) {
-  if (given && client::is_sound(point)) return check_has_no_profile(field, point);
+  if (given && client::is_sound(point)) return check_is_plain(field, point);
   return error(Code::kInvalidArgument, "{}: {}", field, given ? problem_with(point) : "is missing");
 }
 
@@ -118,14 +136,14 @@ Result<> check_request(const v1::MatrixRequest& request) {
   }
   if (Result<> sound = check_side("sources", request.sources()); !sound) return sound;
   if (Result<> sound = check_side("targets", request.targets()); !sound) return sound;
-  if (Result<> sound = check_own_profiles(request.sources()); !sound) return sound;
-  if (Result<> sound = check_have_no_profiles("targets", request.targets()); !sound) return sound;
+  if (Result<> sound = check_sources(request.sources()); !sound) return sound;
+  if (Result<> sound = check_are_plain("targets", request.targets()); !sound) return sound;
   return check_metric(request);
 }
 
 Result<> check_request(const v1::PlaceRequest& request) {
   if (Result<> sound = check_side("points", request.points()); !sound) return sound;
-  if (Result<> sound = check_have_no_profiles("points", request.points()); !sound) return sound;
+  if (Result<> sound = check_are_plain("points", request.points()); !sound) return sound;
   return parse_profile(request.profile()).map([](Profile) {});
 }
 
@@ -135,7 +153,7 @@ Result<> check_request(const v1::RouteRequest& request) {
     return error(Code::kInvalidArgument, "alternatives: are only for a route of two points");
   const int most = request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints;
   if (Result<> counted = check_count("points", points, 2, most); !counted) return counted;
-  if (Result<> sound = check_have_no_profiles("points", points); !sound) return sound;
+  if (Result<> sound = check_are_plain("points", points); !sound) return sound;
   for (int i = 0; i < points.size(); ++i) {
     if (!client::is_sound(points[i]))
       return error(Code::kInvalidArgument, "points[{}]: {}", i, problem_with(points[i]));
@@ -157,6 +175,8 @@ Result<> check_request(const v1::BatchRequest& request) {
     points += sources + targets + stops;
     pairs += sources * targets;
     legs += std::max(stops - 1, 0);
+    const int64_t via = client::via_in(call.matrix());
+    points += via <= kMaxViaOfMatrix ? via : 0;
   }
   using Count = std::tuple<const char*, int64_t, int64_t>;
   for (const auto& [what, count, most] :

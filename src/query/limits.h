@@ -12,6 +12,9 @@ namespace kestrel::query {
 
 constexpr int kMaxMatrixSide = 10'000;
 constexpr int64_t kMaxMatrixPairs = 1'000'000;
+constexpr int kMaxViaOfSource = 4;
+constexpr int kMaxViaOfMatrix = 2'000;
+constexpr uint32_t kMaxDwellMs = 86'400'000;
 constexpr int kMaxRoutePoints = 500;
 // Each leg is then searched for every direction at both of its ends.
 constexpr int kMaxStraightRoutePoints = 100;

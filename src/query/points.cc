@@ -255,15 +255,19 @@ void list_off_road(const map::Snap& snap, const char* side, size_t index,
   point.set_duration_ms(std::lround(point.distance_m() * kWalkingMsPerM));
 }
 
-[[gnu::flatten]] Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)
-    : direction_(direction), point_count_(snaps.size()) {
+Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction) : Side(direction) {
   positions_.reserve(2 * snaps.size());
   parts_.reserve(snaps.size());
+  add(map, snaps);
+}
+
+[[gnu::flatten]] void Side::add(const map::Map& map, std::span<const map::Snap> snaps) {
+  const overlay::Direction direction = direction_;
   RegionId region;
   IdRange<SegmentId> of_region;
-  for (uint32_t point = 0; point < snaps.size(); ++point) {
+  for (const map::Snap& snap : snaps) {
+    const uint32_t point = point_count_++;
     const uint32_t first = positions_.size();
-    const map::Snap& snap = snaps[point];
     // As most drivers are.
     if (direction == overlay::Direction::kFromSource && snap.count == 1 && of_region.contains(snap.slots[0].segment)) {
       positions_.emplace_back(snap.slots[0]);
@@ -303,10 +307,15 @@ void Side::add_arrivals(const map::Map& map, const map::Snap& snap) {
 
 Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place,
            overlay::Direction direction)
-    : direction_(direction),
-      point_count_(1),
-      positions_(positions.data(), positions.data() + positions.size()),
-      parts_{{0, map.region_of(positions_.front().segment), 0, static_cast<uint32_t>(positions_.size()), place}} {}
+    : Side(direction) {
+  add(map, positions, place);
+}
+
+void Side::add(const map::Map& map, std::span<const map::Position> positions, Coordinate place) {
+  parts_.push_back({static_cast<uint32_t>(point_count_++), map.region_of(positions.front().segment),
+                    static_cast<uint32_t>(positions_.size()), static_cast<uint32_t>(positions.size()), place});
+  positions_.insert(positions_.end(), positions.data(), positions.data() + positions.size());
+}
 
 Side::Side(const map::Map& map, std::span<const SegmentId> segments)
     : direction_(overlay::Direction::kToTarget), point_count_(segments.size()) {

@@ -38,6 +38,9 @@ struct CallPoints {
         starts(1),
         wants_hints(call.with_positions() || call.with_segment_times()),
         profile(profile_in(call)) {}
+  // A source's `via`.
+  CallPoints(const Points& waypoints, Profile of_source)
+      : lists{&waypoints}, starts(0), wants_hints(false), profile(of_source) {}
 
   // The second may be null.
   std::array<const Points*, 2> lists;
@@ -122,11 +125,17 @@ class Side {
  public:
   using Ends = ShortList<overlay::End, 1>;
 
+  explicit Side(overlay::Direction direction) : direction_(direction) {}
   Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction);
   // One point, at exactly these positions of one original and its copies.
   Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place, overlay::Direction direction);
   // A target at the very end of each segment, and on none of its copies.
   Side(const map::Map& map, std::span<const SegmentId> segments);
+
+  // Each adds points, as the constructor with those arguments does.
+  void add(const map::Map& map, std::span<const map::Snap> snaps);
+  void add(const map::Map& map, const map::Snap& snap) { add(map, {&snap, 1}); }
+  void add(const map::Map& map, std::span<const map::Position> positions, Coordinate place);
 
   overlay::Direction direction() const { return direction_; }
   size_t point_count() const { return point_count_; }
@@ -146,7 +155,7 @@ class Side {
   void add_arrivals(const map::Map& map, const map::Snap& snap);
 
   overlay::Direction direction_;
-  size_t point_count_;
+  size_t point_count_ = 0;
   bool one_part_a_point_ = true;
   ShortList<map::Position, 8> positions_;
   ShortList<Part, 1> parts_;

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -64,6 +65,26 @@ class Place(ClusterTest):
             self.assertLessEqual({result["error"]["code"] for result in results if "error" in result}, {"not_found"})
             durations = [result["route"]["durationMs"] if "route" in result else -1 for result in results]
             self.assertEqual(durations, times["durationsMs"])
+
+    def test_a_via_gives_the_times_of_a_route_through_it_on_every_node(self):
+        stops = [{"lon": fix["lon"], "lat": fix["lat"]} for fix in self.drives[0]]
+        far, pickup = self.middles[-1], stops[0]
+        for more in {}, {"departUnixMs": int(time.time() + 7200) * 1000}, {"avoid": ["toll"]}:
+            trips = [("car", [stops[1], far]), ("bicycle", [stops[2], stops[4], stops[3]]), ("car", [stops[5]])]
+            sources, wanted = [], []
+            for profile, (start, *via) in trips:
+                sources.append(start | {"profile": profile, "via": [stop | {"dwellMs": 3_000_000} for stop in via]})
+                route = {"points": [start, *via, pickup], "profile": profile, "continueStraight": True} | more
+                status, reply = post(self.url, "Route", route)
+                self.assertIn(status, (200, 404))
+                wanted.append(reply["durationMs"] + 3_000_000 * len(via) if status == 200 else -1)
+            # Only toll roads join the metros.
+            self.assertEqual(wanted[0] > 0, "avoid" not in more)
+            matrix = {"sources": sources, "targets": [pickup]} | more
+            for url in self.urls:
+                self.assertEqual(self.call("Matrix", matrix, url)["durationsMs"], wanted)
+            batch = self.call("Batch", {"calls": [{"matrix": matrix}]})
+            self.assertEqual(batch["results"][0]["matrix"]["durationsMs"], wanted)
 
     def test_every_call_lists_a_previous_hint_that_it_ignores(self):
         good, other = self.last_fixes()[:2]

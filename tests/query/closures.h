@@ -44,15 +44,18 @@ class Closures {
     request.set_with_positions(true);
     sim::pb::RecordLine call;
     *call.mutable_matrix()->mutable_answer() = value_or_fail(solve<MatrixJob>(request));
+    add_dwells(request, *call.mutable_matrix()->mutable_answer());
     *call.mutable_matrix()->mutable_request() = request;
     recompute(call);
     return call.matrix().answer();
   }
-  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points, uint32_t alternatives = 0) {
+  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points, uint32_t alternatives = 0,
+                                  bool goes_straight = false) {
     sim::pb::RecordLine call;
     v1::RouteRequest& request = *call.mutable_route()->mutable_request();
     request.mutable_points()->Add(points.begin(), points.end());
     request.set_alternatives(alternatives);
+    request.set_continue_straight(goes_straight);
     request.set_with_positions(true);
     Result<v1::RouteResponse> answer = solve<RouteJob>(request);
     if (answer) *call.mutable_route()->mutable_answer() = *answer;

@@ -385,6 +385,11 @@ TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
       route.set_with_segment_times(true);
       *route.add_points() = matrix.sources(0);
       *route.add_points() = matrix.targets(0);
+      Random errands{seed, static_cast<uint64_t>(call)};
+      for (int row = 1; row < matrix.sources_size(); row += 3) {
+        for (size_t left = errands.below(3); left > 0; --left)
+          *matrix.mutable_sources(row)->add_via() = random_point(map, errands);
+      }
 
       TestNode& shard = cluster.nodes[random.below(TestCluster::kShards)];
       const auto times = shard.matrix(matrix);
@@ -1056,6 +1061,22 @@ TEST_F(Street, ACarThatMustContinueStraightTurnsRoundAtTheNextJunction) {
     *there_and_back.add_points() = point_at(Plane{town.place('A')}.to_coordinate({east_m, 0}));
   }
   EXPECT_NEAR(cluster.nodes[0].route(there_and_back)->duration_ms(), 60'000, 100);
+}
+
+TEST_F(Street, ADwellMovesARowsTimesAndItsRangeAlike) {
+  cluster.put(at_kmh(1, 36));
+  const auto east = [&](double metres) { return point_at(Plane{town.place('A')}.to_coordinate({metres, 0})); };
+  v1::MatrixRequest request;
+  request.set_with_range(true);
+  *request.add_targets() = east(0);
+  for (const uint32_t dwell_ms : {0, 90'000}) {
+    v1::Point& source = *request.add_sources() = east(0);
+    (*source.add_via() = east(150)).set_dwell_ms(dwell_ms);
+  }
+  const v1::MatrixResponse reply = cluster.nodes[0].matrix(request).value();
+  EXPECT_NEAR(reply.durations_ms(0), 60'000, 100);
+  for (const auto& times : {reply.durations_ms(), reply.low_ms(), reply.high_ms()})
+    EXPECT_EQ(times[1], times[0] + 90'000);
 }
 
 // The slow twin gives each waypoint a heading, both ways in turn. Waypoints lie between the street's junctions.

@@ -61,6 +61,9 @@ class Point:
     profile: str = ""
     # The whole hint of this driver's previous fix. With `unix_ms` it stands for the trail.
     previous_hint: str = ""
+    # For a source of a matrix: the points that it must visit first, and for each of those how long it stays.
+    via: "Points" = ()
+    dwell_ms: int = 0
 
 
 Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
@@ -92,13 +95,17 @@ def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
 
 def _fields_of_point(point: Point) -> dict[str, Any]:
     with checked():
-        own = fields_of(vars(point) | {"hint": None, "trail": None, "profile": None, "previous_hint": None})
+        apart = "hint", "trail", "profile", "previous_hint", "via", "dwell_ms"
+        own = fields_of(vars(point) | dict.fromkeys(apart))
+        has_via = not isinstance(point.via, (list, tuple)) or len(point.via) > 0
         trail = [pb.Fix(**fields_of(fix)) for fix in point.trail]
         return own | {
             "hint": point.hint,
             "profile": point.profile,
             "trail": trail,
             "previous_hint": point.previous_hint,
+            "via": fields_of_points("via", point.via) if has_via else [],
+            "dwell_ms": int(point.dwell_ms),
         }
 
 

@@ -22,8 +22,8 @@ Duration cost_of_table(int64_t rows, int64_t columns, bool with_distances) {
 
 Workload workload_of(const v1::MatrixRequest& request) {
   const auto trails = std::ranges::count_if(request.sources(), [](const auto& one) { return !one.trail().empty(); });
-  return {Kind::kMatrix,
-          cost_of_table(request.sources_size(), request.targets_size(), request.with_distances()) + trails * 30us};
+  return {Kind::kMatrix, cost_of_table(request.sources_size(), request.targets_size(), request.with_distances()) +
+                             (trails + client::via_in(request)) * 30us};
 }
 
 Workload workload_of(const v1::PlaceRequest& request) {

@@ -22,6 +22,8 @@ void start(std::optional<MatrixJob>& job, const Staged& staged, const v1::Matrix
 }
 
 bool is_target(const auto& entry) { return entry.side() == "target"; }
+int via_of(const v1::Unplaced& /*entry*/) { return -1; }
+int via_of(const auto& entry) { return entry.has_via() ? static_cast<int>(entry.via()) : -1; }
 
 template <typename T>
 void paste_rows(const google::protobuf::RepeatedField<T>& part, std::span<const int> sources, int pairs,
@@ -36,7 +38,7 @@ void paste_rows(const google::protobuf::RepeatedField<T>& part, std::span<const 
 // A target is listed once, by the profile whose road is furthest from it.
 template <typename Entry>
 void paste_entries(const List<Entry>& part, std::span<const int> sources, List<Entry>& whole) {
-  const auto rank = [](const Entry& entry) { return std::pair{is_target(entry), entry.index()}; };
+  const auto rank = [](const Entry& entry) { return std::tuple{is_target(entry), entry.index(), via_of(entry)}; };
   for (Entry entry : part) {
     if (!is_target(entry)) entry.set_index(sources[entry.index()]);
     const auto place = std::ranges::lower_bound(whole, rank(entry), {}, rank);

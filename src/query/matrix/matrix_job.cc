@@ -4,7 +4,6 @@
 
 #include "closures/arrival_copies.h"
 #include "map/open_turns.h"
-#include "query/reply/places_in_reach.h"
 
 namespace kestrel::query {
 namespace {
@@ -18,6 +17,7 @@ void list_placements(const Side& side, std::span<const map::Snap> snaps, std::sp
     if (snap.placed()) write_place(snap, hints[placements.size() - 1], placement);
   }
   for (const Part& part : side.parts()) {
+    if (part.point >= snaps.size()) break;
     to_wire(side.positions(part), *placements[static_cast<int>(part.point)].mutable_positions());
   }
 }
@@ -70,15 +70,17 @@ MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snappe
       request_(request),
       snaps_(clear_all(costs, request, snapped, moved_)),
       hints_(std::move(snapped.hints)),
-      sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
-      targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget),
+      pairs_(costs.map(), source_snaps(), target_snaps()),
       places_(places),
-      measures_(request.with_distances() || should_measure()),
-      gated_(has_pairs() ? GatedTrips::to(costs, targets_, measures_) : nullptr) {}
+      errands_(Errands::of(costs, request, *snapped.pins.front().rule, source_snaps(), pairs_.sources)),
+      measures_(request.with_distances() || should_measure()) {
+  pairs_.start(costs, measures_);
+  if (errands_) errands_->plan_legs(costs, measures_);
+}
 
 uint32_t MatrixJob::own_lag_ms() const {
   uint32_t most = 0;
-  for (const Side* side : {&sources_, &targets_}) {
+  for (const Side* side : {&pairs_.sources, &pairs_.targets}) {
     for (const Part& part : side->parts()) most = std::max(most, places_->lag_ms_at(part.place));
   }
   return most;
@@ -90,95 +92,59 @@ bool MatrixJob::should_measure() const {
   constexpr size_t kMostPairs = 2'500;
   constexpr double kLikelyDetourM = 30'000;
   constexpr uint32_t kWorthRulingOutMs = 120'000;
-  if (places_ == nullptr || !places_->has_stale() || !has_pairs()) return false;
-  const size_t rows = sources_.point_count();
-  const size_t columns = targets_.point_count();
+  if (places_ == nullptr || !places_->has_stale() || !pairs_.has_pairs()) return false;
+  const size_t rows = pairs_.sources.point_count();
+  const size_t columns = pairs_.targets.point_count();
   if (std::min(rows, columns) > 1 && rows * columns > kMostPairs) return false;
-  const Coordinate hub = (rows < columns ? sources_ : targets_).parts().front().place;
+  const Coordinate hub = (rows < columns ? pairs_.sources : pairs_.targets).parts().front().place;
   return places_
       ->oldest_stale_near(hub, 3 * furthest_m(snaps_, hub) + kLikelyDetourM, own_lag_ms() + kWorthRulingOutMs,
                           [](Square) { return true; })
       .has_value();
 }
 
-void MatrixJob::find_places_passed() {
-  if (places_ == nullptr || !places_->has_stale() || !has_pairs()) return;
-  const auto longest_m = [&](size_t pair) {
-    constexpr double kTopMPerMs = map::Speed{UINT8_MAX}.kmh() / 3600;
-    if (matrix_.times_ms[pair] == kNoPath) return -1.0;
-    return measures_ ? static_cast<double>(matrix_.lengths_cm[pair]) / 100 : matrix_.times_ms[pair] * kTopMPerMs;
-  };
-  std::vector<Coordinate> points(snaps_.size());
-  std::ranges::transform(snaps_, points.begin(), &map::Snap::place);
-  const size_t rows = sources_.point_count();
-  append_oldest_in_reach(*places_, {std::span{points}.first(rows), std::span{points}.subspan(rows), longest_m},
-                         passed_);
-}
-
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
-  if (!has_pairs()) return true;
-  if (!sources_.is_held(costs) || !targets_.is_held(costs)) return false;
   if (places_ != nullptr) {
     for (const map::Snap& snap : snaps_) places_->expect(snap.place);
   }
-  matrix_ = search.matrix(costs, span_of(sources_.ends()), span_of(targets_.ends()), measures_);
-  return !gated_ || gated_->solve_here(costs, search, sources_);
+  return pairs_.solve_here(costs, search) && (!errands_ || errands_->solve_here(costs, search));
 }
 
 net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {
-  Result<overlay::Matrix> matrix = co_await regions.matrix(sources_, targets_, measures_);
-  if (!matrix) co_return error_of(matrix);
-  matrix_ = std::move(*matrix);
-  if (gated_) co_return co_await gated_->solve(regions, sources_);
-  co_return Result<>{};
-}
-
-// Turns a matrix of parts into one of points.
-void MatrixJob::fold_parts() {
-  const size_t columns = targets_.point_count();
-  std::vector<uint32_t> times_ms(sources_.point_count() * columns, kNoPath);
-  std::vector<uint64_t> lengths_cm(measures_ ? times_ms.size() : 0);
-  size_t from = 0;
-  for (const Part& source : sources_.parts()) {
-    for (const Part& target : targets_.parts()) {
-      if (const size_t to = source.point * columns + target.point; matrix_.times_ms[from] < times_ms[to]) {
-        times_ms[to] = matrix_.times_ms[from];
-        if (measures_) lengths_cm[to] = matrix_.lengths_cm[from];
-      }
-      ++from;
-    }
-  }
-  matrix_.times_ms = std::move(times_ms);
-  matrix_.lengths_cm = std::move(lengths_cm);
+  const Result<> solved = co_await pairs_.solve(regions);
+  if (!solved || !errands_) co_return solved;
+  co_return co_await errands_->solve(regions);
 }
 
 void MatrixJob::list_points_without_answers(Response& response) const {
-  const size_t columns = targets_.point_count();
-  std::vector<bool> source_joined(sources_.point_count());
+  const size_t columns = pairs_.targets.point_count();
+  std::vector<bool> source_joined(request_.sources_size());
   std::vector<bool> target_joined(columns);
   for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) {
     if (matrix_.times_ms[pair] != kNoPath) source_joined[pair / columns] = target_joined[pair % columns] = true;
   }
-  const auto list = [&](const char* side, const Points& points, std::span<const map::Snap> snaps,
-                        const std::vector<bool>& joined, const auto& why_no_way) {
-    for (int i = 0; i < points.size(); ++i) {
-      if (!snaps[i].placed()) {
-        list_point(*response.mutable_unplaced(), side, i, off_map_reason(points[i]));
-      } else if (!joined[i] && has_pairs()) {
-        list_point(*response.mutable_unreachable(), side, i, why_no_way(snaps[i]));
-      }
-    }
+  const auto list = [&](const char* side, int index, bool is_joined, std::string why_unplaced, const auto& why_no_way) {
+    if (!why_unplaced.empty()) return list_point(*response.mutable_unplaced(), side, index, std::move(why_unplaced));
+    if (!is_joined && pairs_.has_pairs()) list_point(*response.mutable_unreachable(), side, index, why_no_way());
   };
-  list("source", request_.sources(), source_snaps(), source_joined,
-       [&](const map::Snap& snap) { return why_no_way_from(costs_, snap); });
-  list("target", request_.targets(), target_snaps(), target_joined,
-       [](const map::Snap&) { return "no open road leads to it from any source"; });
+  for (int i = 0; i < request_.sources_size(); ++i) {
+    const map::Snap& snap = source_snaps()[i];
+    const bool has_via = !request_.sources(i).via().empty();
+    list("source", i, source_joined[i],
+         !snap.placed() ? off_map_reason(request_.sources(i))
+         : has_via      ? errands_->why_unplaced(i)
+                        : "",
+         [&] { return has_via ? errands_->why_unreachable(i) : why_no_way_from(costs_, snap); });
+  }
+  for (int i = 0; i < request_.targets_size(); ++i) {
+    list("target", i, target_joined[i], target_snaps()[i].placed() ? "" : off_map_reason(request_.targets(i)),
+         [] { return "no open road leads to it from any source"; });
+  }
 }
 
 Result<v1::MatrixResponse> MatrixJob::reply() {
-  if (!sources_.has_one_part_a_point() || !targets_.has_one_part_a_point()) fold_parts();
-  if (gated_) gated_->improve(matrix_);
-  find_places_passed();
+  matrix_ = pairs_.take(places_, passed_);
+  if (errands_) errands_->fold_into(matrix_, places_, passed_);
   if (!request_.with_distances()) matrix_.lengths_cm.clear();
   Result<Response> response;
   const std::vector<uint32_t>& times_ms = matrix_.times_ms;
@@ -194,12 +160,13 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
     for (size_t i = 0; i < snaps.size(); ++i) list_if_off_road(snaps[i], side, i, *response->mutable_off_road());
   }
   response->mutable_moved()->Swap(&moved_);
+  if (errands_) errands_->list_points(*response);
   if (request_.with_positions()) {
-    list_placements(sources_, source_snaps(), hints_, *response->mutable_source_positions());
-    list_placements(targets_, target_snaps(), std::span{hints_}.last(targets_.point_count()),
+    list_placements(pairs_.sources, source_snaps(), hints_, *response->mutable_source_positions());
+    list_placements(pairs_.targets, target_snaps(), std::span{hints_}.last(pairs_.targets.point_count()),
                     *response->mutable_target_positions());
-    for (const Part& part : targets_.parts()) {
-      to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, targets_.positions(part)),
+    for (const Part& part : pairs_.targets.parts()) {
+      to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, pairs_.targets.positions(part)),
               *response->mutable_target_positions(static_cast<int>(part.point))->mutable_positions());
     }
     for (const v1::Moved& point : response->moved()) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "query/gated_trips.h"
 #include "query/job.h"
+#include "query/matrix/errands.h"
 #include "snapshot/places.h"
 
 namespace kestrel::query {
@@ -27,19 +27,17 @@ class MatrixJob {
   // Its searches keep no paths, so these are the stale places that a path of that length could pass.
   std::span<const Coordinate> places_passed() const { return passed_; }
   void append_places(std::vector<Coordinate>& places) const {
-    for (const Side* side : {&sources_, &targets_}) {
+    for (const Side* side : {&pairs_.sources, &pairs_.targets}) {
       for (const Part& part : side->parts()) places.push_back(part.place);
     }
+    if (errands_) errands_->append_places(places);
   }
 
  private:
-  bool has_pairs() const { return !sources_.parts().empty() && !targets_.parts().empty(); }
   std::span<const map::Snap> source_snaps() const { return span_of(snaps_).first(request_.sources_size()); }
   std::span<const map::Snap> target_snaps() const { return span_of(snaps_).last(request_.targets_size()); }
   uint32_t own_lag_ms() const;
   bool should_measure() const;
-  void find_places_passed();
-  void fold_parts();
   void list_points_without_answers(Response& response) const;
 
   const overlay::Costs& costs_;
@@ -48,13 +46,13 @@ class MatrixJob {
   // The sources' and then the targets'.
   Snaps snaps_;
   std::vector<std::string> hints_;
-  Side sources_;
-  Side targets_;
+  PairTimes pairs_;
   const snapshot::PlaceIndex* places_;
+  // Null unless a source has a `via`. It has then added to `pairs_.sources`.
+  std::unique_ptr<Errands> errands_;
   // Whether it finds distances.
   bool measures_;
   overlay::Matrix matrix_;
-  std::unique_ptr<GatedTrips> gated_;
   std::vector<Coordinate> passed_;
 };
 static_assert(Job<MatrixJob>);

@@ -1,6 +1,7 @@
 #include "query/metrics/mid_trip.h"
 
 #include "query/isochrone/area_features.h"
+#include "query/matrix/errands.h"
 #include "query/reply/joint_age.h"
 
 namespace kestrel::query {
@@ -26,11 +27,17 @@ std::array<int, 2> points_of(const v1::MatrixRequest& request, int pair) {
   return {pair / request.targets_size(), request.sources_size() + pair % request.targets_size()};
 }
 
+// A pair's slot goes by its driving alone, as that of a route through the same points does.
+int32_t driving_ms(const v1::MatrixRequest& request, const v1::MatrixResponse& reply, int pair) {
+  const int32_t ms = reply.durations_ms(pair);
+  return ms < 0 ? ms : static_cast<int32_t>(ms - dwell_ms_of(request.sources(pair / request.targets_size())));
+}
+
 std::pair<double, double> place_of(const v1::Moved& moved) { return {moved.lon(), moved.lat()}; }
 
 auto moves_in(const v1::MatrixRequest& request, const v1::MatrixResponse& reply) {
-  std::vector<std::optional<std::pair<double, double>>> places(request.sources_size() + request.targets_size());
-  for (const v1::Moved& moved : reply.moved()) places[number_of(request, moved)] = place_of(moved);
+  std::vector<std::vector<std::pair<double, double>>> places(request.sources_size() + request.targets_size());
+  for (const v1::Moved& moved : reply.moved()) places[number_of(request, moved)].push_back(place_of(moved));
   return places;
 }
 
@@ -83,14 +90,15 @@ std::optional<TimeSlot> MatrixMidTrip::accept(const v1::MatrixRequest& request, 
   answer_ = std::move(reply);
   if (!answer_) return std::nullopt;
   slots_.reserve(answer_->durations_ms_size());
-  for (const int32_t ms : answer_->durations_ms()) slots_.push_back(slot_after(request, std::max(ms, 0) / 2));
+  for (int pair = 0; pair < answer_->durations_ms_size(); ++pair)
+    slots_.push_back(slot_after(request, std::max(driving_ms(request, *answer_, pair), 0) / 2));
   return next_of(slots_, slot);
 }
 
 void MatrixMidTrip::take_pairs(const v1::MatrixRequest& request, TimeSlot slot, v1::MatrixResponse reply) {
   std::vector<int> pairs;
   for (int pair = 0; pair < reply.durations_ms_size(); ++pair) {
-    const int32_t ms = reply.durations_ms(pair);
+    const int32_t ms = driving_ms(request, reply, pair);
     if (slots_[pair] == slot && (ms < 0 || is_under_way_in(slot, request, ms))) pairs.push_back(pair);
   }
   v1::MatrixResponse& answer = *answer_;

@@ -133,12 +133,14 @@ net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged&
   co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
 }
 
-// Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
+// Roads that are avoided may move a point, a mixed fleet's pickup is placed in several graphs, and passing a `via`
+// takes the turns there.
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline) {
-  const bool is_mixed = std::any_of(request.sources().begin(), request.sources().end(),
-                                    [](const v1::Point& point) { return !point.profile().empty(); });
-  if (is_mixed || only_places(request) || !request.avoid().empty())
+  const bool needs_roads = std::any_of(request.sources().begin(), request.sources().end(), [](const v1::Point& point) {
+    return !point.profile().empty() || !point.via().empty();
+  });
+  if (needs_roads || only_places(request) || !request.avoid().empty())
     co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
   FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};
   for (v1::Point& point : *request.mutable_sources()) points.add(point, Role::kStart);

@@ -52,6 +52,7 @@ void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Poin
   for (const v1::Point& source : sources) {
     profile_ = profile_in(source, of_call);
     add(source, Role::kStart);
+    add(source.via(), Role::kEnd);
     if (!std::exchange(has_targets[profile_], true)) add(targets);
   }
 }

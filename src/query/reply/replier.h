@@ -2,6 +2,7 @@
 
 #include "client/error_details.h"
 #include "client/methods.h"
+#include "query/matrix/errands.h"
 #include "query/matrix/fleet_job.h"
 #include "query/reply/citation.h"
 #include "query/reply/ranges.h"
@@ -54,6 +55,7 @@ class Replier {
     if constexpr (requires { request.with_range(); }) {
       if (request.with_range()) add_range(staged, *response);
     }
+    if constexpr (requires { request.sources(); }) add_dwells(request, *response);
     if (refuse_degraded && response->snapshot().degraded())
       response = tl::unexpected{client::refusal_of_degraded(response->snapshot())};
     return response;

@@ -5,7 +5,6 @@
 #include "base/square.h"
 #include "client/fixes.h"
 #include "closures/arrival_copies.h"
-#include "closures/open_places.h"
 #include "directions/steps.h"
 #include "directions/tolls.h"
 #include "map/geometry.h"
@@ -82,14 +81,14 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
   for (int point = 0; point < request.points_size(); ++point) {
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
     if (role == Role::kWaypoint) {
-      const auto shut_in = closures::shut_in_waypoint(map_, costs.barriers, snapped.pins[point], snaps[point]);
-      if (shut_in) add_stops(*snapped.pins[point].rule, point, *shut_in, true);
+      add_waypoint(costs, snapped, point, request.continue_straight(), moved_, stops_);
+      continue;
     }
     const auto is_cut_off = [&](map::Position at) { return costs.barriers.is_cut_off(map_, at.segment); };
     if (role == Role::kEnd && std::ranges::all_of(snaps[point].positions(), is_cut_off)) cut_off_end_ = snaps[point];
     snapped.clear_barriers(costs, point, role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
-    add_stops(*snapped.pins[point].rule, point, snaps[point]);
+    stops_.push_back({point, snaps[point], snaps[point]});
   }
   if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();
 }
@@ -120,25 +119,10 @@ void RouteJob::add_legs() {
   }
 }
 
-void RouteJob::add_stops(const map::SnapRule& rule, int point, const map::Snap& snap, bool is_shut_in) {
-  const map::MapBarriers& barriers = costs_.barriers;
-  if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
-    stops_.push_back({point, snap, snap});
-  } else if (request_.continue_straight()) {
-    for (map::Pass& pass : map::passes_at(map_, map::outside_gates(map_, barriers, snap)))
-      stops_.push_back({point, snap, snap, std::move(pass), is_shut_in});
-  } else {
-    for (map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap), rule))
-      stops_.push_back({point, halt.arrivals, halt.departures, {}, is_shut_in, std::move(halt.only_arrivals)});
-  }
-}
-
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
-  const bool leaves = direction == overlay::Direction::kFromSource;
-  if (!leaves && !stop.only_arrivals.empty()) return {map_, stop.only_arrivals, stop.snap.place, direction};
-  if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
-  return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place,
-          direction};
+  Side side{direction};
+  stop.add_to(map_, side);
+  return side;
 }
 
 bool RouteJob::needs_only_a_line() const {
@@ -265,31 +249,24 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
 }
 
 Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
-  struct Arrival {
-    auto rank() const { return std::tuple{-shut_in_stops, time_ms, stops_ms}; }
-
-    int shut_in_stops = 0;
-    uint64_t time_ms = 0;
-    // The sum of the times to the stops before, so that one which is passed twice is made at the first pass.
-    uint64_t stops_ms = 0;
-    const Leg* by = nullptr;
-  };
   ShortList<std::optional<Arrival>, 2> arrivals(stops_.size());
+  ShortList<const Leg*, 2> last_legs(stops_.size());
   arrivals.front() = Arrival{};
   int reached = 0;
   for (const Leg& leg : legs_) {
     if (!leg.route || !arrivals[leg.from]) continue;
-    const Arrival& before = *arrivals[leg.from];
-    const Arrival arrival{before.shut_in_stops + int{stops_[leg.to].is_shut_in}, before.time_ms + leg.route->time_ms,
-                          before.stops_ms + before.time_ms, &leg};
-    if (!arrivals[leg.to] || arrival.rank() < arrivals[leg.to]->rank()) arrivals[leg.to] = arrival;
+    const Arrival arrival = arrivals[leg.from]->then(leg.route->time_ms, stops_[leg.to].is_shut_in);
+    if (arrival.beats(arrivals[leg.to])) {
+      arrivals[leg.to] = arrival;
+      last_legs[leg.to] = &leg;
+    }
     reached = stops_[leg.to].point;
   }
   if (!arrivals.back()) {
     return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
   }
   Result<std::vector<const Leg*>> legs;
-  for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs->push_back(leg);
+  for (const Leg* leg = last_legs.back(); leg != nullptr; leg = last_legs[leg->from]) legs->push_back(leg);
   std::reverse(legs->begin(), legs->end());
   return legs;
 }

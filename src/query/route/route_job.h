@@ -3,10 +3,10 @@
 #include <functional>
 
 #include "map/hours/shut_ways.h"
-#include "map/placing/waypoints.h"
 #include "query/gated_trips.h"
 #include "query/job.h"
 #include "query/reply/places_in_reach.h"
+#include "query/route/stops.h"
 
 namespace kestrel::query {
 
@@ -58,18 +58,6 @@ class RouteJob {
   }
 
  private:
-  // One way to pass a point: by one halt, or by one pass if the car must leave as it arrived.
-  struct Stop {
-    int point = 0;
-    // Where the car arrives, and where it leaves from.
-    map::Snap snap;
-    map::Snap departure;
-    std::optional<map::Pass> pass;
-    // See closures::shut_in_waypoint.
-    bool is_shut_in = false;
-    // See map::Halt.
-    std::vector<map::Position> only_arrivals;
-  };
   struct Leg {
     // Indexes of stops.
     size_t from = 0;
@@ -85,7 +73,6 @@ class RouteJob {
     uint32_t to_gate_ms = 0;
   };
 
-  void add_stops(const map::SnapRule& rule, int point, const map::Snap& snap, bool is_shut_in = false);
   void add_legs();
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // Both find the leg's route, as solve_here() and solve() do all.
@@ -118,7 +105,7 @@ class RouteJob {
   // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.
   std::optional<map::Snap> cut_off_end_;
   // By point.
-  ShortList<Stop, 2> stops_;
+  Stops stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.
   ShortList<Leg, 1> legs_;
   std::vector<Leg> alternatives_;

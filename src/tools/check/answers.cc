@@ -48,7 +48,12 @@ class Checker {
   std::vector<int64_t> least_times(const sim::pb::RecordLine& call) {
     if (call.has_route()) return {least_ms(call.route().request())};
     const v1::MatrixRequest& request = call.matrix().request();
-    return dijkstra_.matrix(weights_, place_sources(request), place_targets(request));
+    std::vector<int64_t> times = dijkstra_.matrix(weights_, place_sources(request), place_targets(request));
+    for (int pair = 0; pair < std::ssize(times); ++pair) {
+      const v1::Point& source = request.sources(pair / request.targets_size());
+      if (!source.via().empty()) times[pair] = least_ms_by_via(source, request.targets(pair % request.targets_size()));
+    }
+    return times;
   }
 
   std::vector<bool> placed_alike(const Checker& other, const v1::MatrixRequest& request) const {
@@ -68,7 +73,9 @@ class Checker {
     const std::vector<Positions> targets = place_targets(request);
     if (Result<> right = is_placed_so("target", targets, answer.target_positions()); !right) return right;
     const auto is_unplaced = [](const Positions& positions) { return positions.empty(); };
-    const auto unplaced = std::ranges::count_if(sources, is_unplaced) + std::ranges::count_if(targets, is_unplaced);
+    auto unplaced = std::ranges::count_if(targets, is_unplaced);
+    for (int row = 0; row < request.sources_size(); ++row)
+      unplaced += sources[row].empty() || has_unplaced_via(request.sources(row)) ? 1 : 0;
     if (unplaced != answer.unplaced_size()) {
       return difference("{} points are listed as off the map, but {} are", answer.unplaced_size(), unplaced);
     }
@@ -77,9 +84,12 @@ class Checker {
       return difference("{} times for {} pairs", answer.durations_ms_size(), times.size());
     }
     for (size_t pair = 0; pair < times.size(); ++pair) {
-      if (times[pair] == answer.durations_ms(static_cast<int>(pair))) continue;
+      int64_t right_ms = times[pair];
+      for (const v1::Point& via : request.sources(static_cast<int>(pair / targets.size())).via())
+        right_ms += times[pair] == kNoAnswer ? 0 : via.dwell_ms();
+      if (right_ms == answer.durations_ms(static_cast<int>(pair))) continue;
       return difference("source {} to target {}: answered {} ms, but Dijkstra finds {}", pair / targets.size(),
-                        pair % targets.size(), answer.durations_ms(static_cast<int>(pair)), times[pair]);
+                        pair % targets.size(), answer.durations_ms(static_cast<int>(pair)), right_ms);
     }
     pairs_ = times.size();
     pairs_without_answer_ = std::ranges::count(times, kNoAnswer);
@@ -191,6 +201,22 @@ class Checker {
     if (!has_lone_legs_) return stops_at(map_, point, rule_, weights_.barriers(), request.continue_straight());
     if (request.continue_straight()) return straight_through(map_, arrivals);
     return {{arrivals, departures_at(map_, point, rule_, weights_.barriers())}};
+  }
+
+  bool has_unplaced_via(const v1::Point& source) const {
+    return std::ranges::any_of(source.via(), [&](const v1::Point& via) {
+      return arrivals_at(map_.of(profile_in(source, map_.profile())), via, rule_, weights_.barriers()).empty();
+    });
+  }
+
+  // With no dwells.
+  int64_t least_ms_by_via(const v1::Point& source, const v1::Point& target) {
+    v1::RouteRequest route;
+    route.set_continue_straight(true);
+    *route.add_points() = source;
+    route.mutable_points()->MergeFrom(source.via());
+    *route.add_points() = target;
+    return Checker{map_.of(profile_in(source, map_.profile())), weights_, dijkstra_, rule_, false}.least_ms(route);
   }
 
   // The least time past all points.

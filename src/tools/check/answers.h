@@ -23,7 +23,7 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
                               const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule,
                               std::span<const int64_t> times = {});
 
-// For each pair of a matrix, or else for the whole route.
+// For each pair of a matrix, or else for the whole route. They have no dwells.
 std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                                  const sim::pb::RecordLine& call, const map::SnapRule& rule);
 

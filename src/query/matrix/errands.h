@@ -1,0 +1,75 @@
+#pragma once
+
+#include "query/matrix/pair_times.h"
+#include "query/route/stops.h"
+
+namespace kestrel::query {
+
+// The `via` of a matrix's sources: the points that a driver must visit before it can go to any target.
+//
+// A row's time is that of a Route through them with `continueStraight`, as both use the same stops and the same choice
+// among them. Each way to leave the last one is a further source of the matrix's own search, so the targets are
+// searched from once. Borrows the costs and the request.
+class Errands {
+ public:
+  // Null if no source has a `via`. It adds those further sources to `sources`.
+  static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
+                                     const map::SnapRule& rule, std::span<const map::Snap> drivers, Side& sources);
+  Errands(const v1::MatrixRequest& request, size_t count) : request_(request), errands_(count) {}
+
+  // Call it before solving.
+  void plan_legs(const overlay::Costs& costs, bool measures);
+  // As for a Job.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  net::Task<Result<>> solve(AcrossRegions& regions);
+  void append_places(std::vector<Coordinate>& places) const;
+
+  // The rest is for once it is solved. This gives a matrix of all those sources the rows of the request, with no
+  // dwells. Its other arguments are those of PairTimes::take.
+  void fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
+  // Lists the points that are moved or far from their roads.
+  void list_points(v1::MatrixResponse& response) const;
+  // Both are for a source that has a `via` and is itself on the map. The first is empty if its points are all placed.
+  std::string why_unplaced(int source) const;
+  std::string why_unreachable(int source) const;
+
+ private:
+  // The best way to one stop.
+  struct Way {
+    std::optional<Arrival> arrival;
+    uint64_t length_cm = 0;
+    // The index of the stop before.
+    size_t from = 0;
+  };
+  struct Errand {
+    int source = 0;
+    // By point.
+    Stops stops;
+    MovedPoints moved;
+    // For each point, from each stop of the one before it to each of its own. Empty if any is off the map.
+    std::vector<PairTimes> legs;
+    // The first of the further sources, which are the stops of the last point.
+    size_t first_row = 0;
+    // For each stop.
+    ShortList<Way, 2> ways;
+    // The last stop of the way to the first target that it reaches.
+    std::optional<size_t> chosen;
+  };
+
+  static void add_legs(const map::Map& map, const map::Snap& driver, Errand& errand, Side& sources);
+  static void find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
+                        std::vector<Coordinate>& passed);
+  void fold_row(Errand& errand, overlay::Matrix& matrix) const;
+  const Errand& errand_of(int source) const;
+
+  const v1::MatrixRequest& request_;
+  // By source.
+  std::vector<Errand> errands_;
+};
+
+// The sum of the dwells at a source's `via`.
+int64_t dwell_ms_of(const v1::Point& source);
+// Adds that to each time of its row. The range is one of the driving alone, so it moves by as much.
+void add_dwells(const v1::MatrixRequest& request, v1::MatrixResponse& response);
+
+}  // namespace kestrel::query

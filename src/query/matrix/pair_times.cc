@@ -1,0 +1,63 @@
+#include "query/matrix/pair_times.h"
+
+#include "query/reply/places_in_reach.h"
+
+namespace kestrel::query {
+
+bool PairTimes::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+  if (!has_pairs()) return true;
+  if (!sources.is_held(costs) || !targets.is_held(costs)) return false;
+  matrix_ = search.matrix(costs, span_of(sources.ends()), span_of(targets.ends()), measures_);
+  return !gated_ || gated_->solve_here(costs, search, sources);
+}
+
+net::Task<Result<>> PairTimes::solve(AcrossRegions& regions) {
+  if (!has_pairs()) co_return Result<>{};
+  Result<overlay::Matrix> matrix = co_await regions.matrix(sources, targets, measures_);
+  if (!matrix) co_return error_of(matrix);
+  matrix_ = std::move(*matrix);
+  if (gated_) co_return co_await gated_->solve(regions, sources);
+  co_return Result<>{};
+}
+
+overlay::Matrix PairTimes::take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) {
+  if (!sources.has_one_part_a_point() || !targets.has_one_part_a_point()) fold_parts();
+  if (gated_) gated_->improve(matrix_);
+  if (places != nullptr && places->has_stale() && has_pairs()) find_places_passed(*places, passed);
+  return std::move(matrix_);
+}
+
+// Turns a matrix of parts into one of points.
+void PairTimes::fold_parts() {
+  const size_t columns = targets.point_count();
+  std::vector<uint32_t> times_ms(sources.point_count() * columns, overlay::kNoPath);
+  std::vector<uint64_t> lengths_cm(measures_ ? times_ms.size() : 0);
+  size_t from = 0;
+  for (const Part& source : sources.parts()) {
+    for (const Part& target : targets.parts()) {
+      if (const size_t to = source.point * columns + target.point; matrix_.times_ms[from] < times_ms[to]) {
+        times_ms[to] = matrix_.times_ms[from];
+        if (measures_) lengths_cm[to] = matrix_.lengths_cm[from];
+      }
+      ++from;
+    }
+  }
+  matrix_.times_ms = std::move(times_ms);
+  matrix_.lengths_cm = std::move(lengths_cm);
+}
+
+void PairTimes::find_places_passed(const snapshot::PlaceIndex& places, std::vector<Coordinate>& passed) const {
+  const auto longest_m = [&](size_t pair) {
+    constexpr double kTopMPerMs = map::Speed{UINT8_MAX}.kmh() / 3600;
+    if (matrix_.times_ms[pair] == overlay::kNoPath) return -1.0;
+    return measures_ ? static_cast<double>(matrix_.lengths_cm[pair]) / 100 : matrix_.times_ms[pair] * kTopMPerMs;
+  };
+  const auto points_of = [](const Side& side) {
+    std::vector<Coordinate> points(side.point_count());
+    for (const Part& part : side.parts()) points[part.point] = part.place;
+    return points;
+  };
+  append_oldest_in_reach(places, {points_of(sources), points_of(targets), longest_m}, passed);
+}
+
+}  // namespace kestrel::query

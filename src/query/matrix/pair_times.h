@@ -1,0 +1,41 @@
+#pragma once
+
+#include "query/gated_trips.h"
+#include "snapshot/places.h"
+
+namespace kestrel::query {
+
+// The time, and perhaps the length, from each point of one side to each of another. Borrows the costs.
+class PairTimes {
+ public:
+  PairTimes() = default;
+  PairTimes(const map::Map& map, std::span<const map::Snap> from, std::span<const map::Snap> to)
+      : sources(map, from, overlay::Direction::kFromSource), targets(map, to, overlay::Direction::kToTarget) {}
+
+  bool has_pairs() const { return !sources.parts().empty() && !targets.parts().empty(); }
+  // Call it once both sides have all their points.
+  void start(const overlay::Costs& costs, bool measures) {
+    measures_ = measures;
+    if (has_pairs()) gated_ = GatedTrips::to(costs, targets, measures);
+  }
+
+  // As for a Job.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  net::Task<Result<>> solve(AcrossRegions& regions);
+  // Call it once, when it is solved. The matrix has a row or a column for each point. Its searches keep no paths, so
+  // `passed` gains the stale places that a path of that length could pass. Without `places` it gains none.
+  overlay::Matrix take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
+
+  Side sources{overlay::Direction::kFromSource};
+  Side targets{overlay::Direction::kToTarget};
+
+ private:
+  void fold_parts();
+  void find_places_passed(const snapshot::PlaceIndex& places, std::vector<Coordinate>& passed) const;
+
+  bool measures_ = false;
+  std::unique_ptr<GatedTrips> gated_;
+  overlay::Matrix matrix_;
+};
+
+}  // namespace kestrel::query

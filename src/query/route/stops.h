@@ -1,0 +1,49 @@
+// The ways to pass the points of a trip, and the choice among them. Routes and a matrix's `via` share both.
+#pragma once
+
+#include <optional>
+#include <tuple>
+
+#include "map/placing/waypoints.h"
+#include "query/points.h"
+
+namespace kestrel::query {
+
+// One way to pass a point: by one halt, or by one pass if the car must leave as it arrived.
+struct Stop {
+  // Adds it to a search's sources or targets.
+  void add_to(const map::Map& map, Side& side) const;
+
+  int point = 0;
+  // Where the car arrives, and where it leaves from.
+  map::Snap snap;
+  map::Snap departure;
+  std::optional<map::Pass> pass;
+  // See closures::shut_in_waypoint.
+  bool is_shut_in = false;
+  // See map::Halt.
+  std::vector<map::Position> only_arrivals;
+};
+using Stops = ShortList<Stop, 2>;
+
+// Adds every way to pass one of the snapped points between two others. If barriers move it, `moved` lists it as a
+// "point".
+void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool goes_straight, MovedPoints& moved,
+                  Stops& stops);
+
+// A way to have come to a stop.
+struct Arrival {
+  Arrival then(uint32_t leg_ms, bool ends_shut_in) const {
+    return {shut_in_stops + int{ends_shut_in}, time_ms + leg_ms, stops_ms + time_ms};
+  }
+  // The best makes the most stops where they were asked for, and is then the fastest.
+  bool beats(const std::optional<Arrival>& other) const { return !other || rank() < other->rank(); }
+  std::tuple<int, uint64_t, uint64_t> rank() const { return {-shut_in_stops, time_ms, stops_ms}; }
+
+  int shut_in_stops = 0;
+  uint64_t time_ms = 0;
+  // The sum of the times to the stops before, so that one which is passed twice is made at the first pass.
+  uint64_t stops_ms = 0;
+};
+
+}  // namespace kestrel::query
