@@ -49,7 +49,7 @@ A vendor's file from a backup was dated by the calendar, and so was too young if
 | It dates no place | Its speeds still reach answers that probes or another vendor date |
 | Leave it out | Safe, but a restart of a lone node would put free flow in place of its speeds, in answers that are marked anyway |
 | Mark its region until it is nine minutes old | Breaks the promise of recovery within 20 s |
-| **Use it, marked, until there is anything of known age** | Chosen. The seal lists it with a date of 0, and it goes with the region's first new batch or file |
+| **Use it, marked, until there is anything of known age** | Chosen, and since then [kept only for backups](senders-clock.md). The seal lists it with a date of 0, and it goes with the region's first new batch or file |
 
 A region with no probes of its own, whose places its neighbours date, is marked for one more round.
 

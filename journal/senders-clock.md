@@ -1,0 +1,48 @@
+# The senders' clocks as a witness against the calendar
+
+## The problem
+
+The calendar says how late a fix is, and for how long all nodes were down. Two faults came from having no other source for either.
+
+- [Slow clocks hid a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md). We had loosened rule A8 to allow that, which a second reader called a departure from our own rules.
+- A strict run of the promises broke H2 125 times, from 5 s after a power cut on. A vendor's file from before the cut was of unknown age, and [went with the region's first new batch](sources.md#a-file-of-unknown-age).
+  So an acknowledged file that was two minutes old gave way to free flow. The guess in that run's notes was right, and `AYoungFileOutlastsAPowerCut` repeats it on 6 seeds of 6.
+
+## The design
+
+Nothing arrives before it is made. So each ingest node keeps the upper quartile of its senders' times against its `CLOCK_BOOTTIME` (`snapshot/senders_clock.h`), from one probe in 64 and from each vendor's file.
+Nodes pass that on in the calendar's poll, and take the greatest. The manifest's timeline records it for each run.
+
+| Use | Rule |
+|---|---|
+| How late a fix is | A step back of the calendar is taken back as far as the senders deny it, by at most 15 minutes |
+| A vendor's file from an earlier run | It stays in use, marked, until senders have been heard in this run. From then on it is as old as the calendar or the senders say, whichever is more |
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Who measures the senders | Owners, whose seals tell the leader | A round late. In that round a late feed would look prompt, and its place would keep that date for as long as the feed is late |
+| | Ingest nodes, against a clock that never steps | Chosen. It is known before the step happens |
+| How far senders are believed | Without limit | One gateway with a fast clock would make every right phone look late. That is a new failure from a single fault |
+| | Up to a time that the calendar itself has had | Chosen. A cluster whose clocks never stepped back is not affected at all |
+| What follows them | The whole calendar | Overrides' hours and snapshot ids would then depend on phones |
+| | Only the dating of batches | Chosen |
+| The old file | Keep it where nothing else dates, marked | Paths through those squares would mark a city for nine minutes, where recovery may take 20 s |
+| | Keep it, and let it date nothing | It could lie beneath a newer file's age |
+| | Date it by the witness | Chosen. Jams from before a cut already went by such a witness, so it adds no new state |
+
+## What stays
+
+- A lone late feed, and clocks that have been slow from the start, still look prompt. A vendor's own lateness is judged by the calendar alone.
+- If the calendar once stepped back, and a quarter of one node's fixes come from fast clocks, right phones look late by the lesser of the two.
+- While a step is taken back, an owner notices a car that has gone silent in a tunnel that much later, as it goes by the calendar for that.
+- A file from a backup is never dated, as the old cluster's calendar and its vendors' clocks may all have been ahead.
+
+## Tests
+
+`NoStepBackHidesALateFeedBesideAPromptOne` draws lateness, steps, corrections, restarts and power cuts, and compares ages with the true time. Without the change it failed on 8 seeds of 8.
+With it, `OneTime` and `SourcesOnSeeds` passed on 25 fresh seeds each. Rule A8 is as strict again as it first was. In a run on real processes with steps of -20 s and -240 s, a step forward and two power cuts,
+A8 held in 2,555 cases and H2 in 1,266. That run had loose timing and lacked its oracles, so it judged no exactness.
