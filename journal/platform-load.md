@@ -61,3 +61,17 @@ At those costs the full load would take about 4.5 cores for its matching calls a
 - Drivers do not gather where demand is, so reuse at a venue is higher than on a real platform.
 - A round's calls are drawn in the second before it, so their fixes are up to a second older than a single call's.
 - The tool does not count retries or `ignoredHints`.
+
+## At full size
+
+[The first run on many machines](where-the-time-goes.md) needed three things more. Only the chosen designs were built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How do processes share the load? | Each has a strip of the map with its drivers. It draws the pickups of the whole platform and drops the others', so the hot spot's shard sends about 37% of the calls | With a share of all drivers each, the nearest 50 would lie √N times as far away. With all drivers each, every fix would be placed N times. Touching towns make too few metros to deal out |
+| How do stock clients outlive a node? | `--balanced`: the rules of the shipped balancers, inside the tool | HAProxy took 8 cores for 36,000 calls a second, and would be measured in place of the cluster |
+| Where does a call's time go? | One call in 50 asks for `Server-Timing`, which gained `hop`, and gets a line in a file | Histograms of each phase cannot say what the slowest calls had in common |
+
+The six shards took 14 cores for the whole load without `Place`, and their own lateness was under 4 ms at p99, except on a machine whose host took its cores.
+
+A fleet that starts again has the same ids in other places. That cost the traffic nodes far more than any load did, so a run now changes its rates by orders, and keeps its fleet.

@@ -8,3 +8,101 @@ One machine holds a quarter of this load, and there every query node holds the w
 So only more machines can say: **what share of the load do twelve machines of 8 cores carry, where does the time of a call and of a snapshot go there, and what breaks first under the faults of real platforms?**
 
 The smallest cluster for it has, in each of three zones, three query machines and one for an ingest and a traffic node. Six more make the load, as the tool needs about 20 cores and must be idle half of the time to be punctual.
+
+## Method
+
+`bench/mission platform` ran as six shards, `bench/cores --watch` on every machine, and `bench/time_report` made the tables. Every figure is from one run.
+Matching calls and `Place` came from about 1,000 stock clients, half gRPC and half HTTP/1.1, [balanced](platform-load.md#at-full-size) over all nine query nodes. Trips, routes and matrices went through the library.
+The phases are those of one call in 50. A *hop* is the time from when the called node passes a call on until it has the answer. A snapshot's steps are seen from outside, to a tenth of a second.
+
+The machines are shared Zen 5 virtual machines with 32 GiB, whose hosts took 2% to 10% of their time, and once 40% of a calling machine's. Their network is a tunnel that runs on their own cores.
+It takes one of each busy machine's eight, and waits for a core like any other thread. So the bare round trip, an echo beside a query node, itself grows with the load. Zones have no delay between them.
+
+## The first run
+
+The program was e5e78a04, with the hop added to `Server-Timing`. **The 96 cores did not carry the load.** All rows but the last have all the probes.
+
+| Calls | Fixes placed | Query nodes' cores | Matching p99 in 10 s, worst caller, ms | Result |
+|---|---|---|---|---|
+| 1% | All, 770,000 a second | 21 | 35 to 60 | `Place` alone takes 16 cores, or 21 µs a fix. Its calls take 12 ms at the median |
+| 25% | All | 53 | Over 1% failed | **Collapse.** A fifth of matching calls and most of `Place` failed, and more load got fewer answers |
+| 25% | None | 16 | 23 to 51 | None failed |
+| 50% | None | 29 | 31 to 50 | None failed. The tables below are of this step |
+| 75% | None | 37 | 54 to 83 | None failed |
+| All | None | 42 to 47 | 344, and then over 1% failed | The machines were 87% busy. The caller with the hot spot also fell behind, as its host took its cores |
+| 40%, with 40% of the drivers | All of theirs | 41 | 126 to over 1% failed | At the edge: 0.02% to 4% of single calls failed. With half of those calls none did |
+
+So the cluster carried **between a fifth and two fifths of the whole load, or three quarters of it without `Place`.** Adding up the parts, the whole would need about 65 busy query cores, or about 15 query machines, and half as many again to outlive a zone.
+That is an estimate. On one machine, with one copy of the map and no hop, tunnel or `Place`, the continent's calls take 15 cores.
+
+### The time beside the limit
+
+| At half of the calls, with no `Place` | Measured | The limit | How the limit is counted |
+|---|---|---|---|
+| A matching call: median; p99 | 4.2; 31 ms | 2.4; 10 ms | One bare round trip in the same seconds, and 69 µs to read the call's 8,347 cache lines if all their addresses were known |
+| A round's slowest batch in 10 s | 360 to 470 ms | 27 ms | 26,000 calls of 69 µs on 72 cores, and a round trip |
+| A snapshot, from its round's start until it answers | 7.7 s | 1.3 s | Today's work, spread over all cores: 5 s of the owners' 4.8 cores on 24, and of staging's 4.6 on 72 |
+| Query cores for calls | 20 | 3.2 | The same reading of memory for each kind of call (2 µs a trip, 9 a route, 965 for 100 x 100), and 8 µs of a bare echo for each request |
+
+### A call
+
+| Single matching call, ms | Median | p90 | p99 | Last | Mean up to p90 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|
+| The caller's own lateness | 0.13 | 0.35 | 2.0 | 32 | 0.20 | 1.5 |
+| Earlier tries | 0 | 0 | 0 | 80 | 0 | 1.5 |
+| Network, and the caller's reading | 2.6 | 6.2 | 15 | 76 | 3.0 | 14 |
+| The node's queue | 0.02 | 0.07 | 5.8 | 51 | 0.04 | 6.8 |
+| Work | 0.10 | 0.22 | 1.1 | 50 | 0.13 | 2.6 |
+| Hop, which 41% took | 0 | 4.9 | 19 | 62 | 1.1 | 16 |
+| **All** | **4.2** | **11** | **31** | 87 | 4.4 | 43 |
+| A batch of a round: queue | 10 | 104 | 183 | 297 | 32 | 78 |
+| Its work, with its shares on other nodes | 85 | 215 | 338 | 418 | 88 | 314 |
+| **All of it** | **159** | **271** | **381** | 473 | 137 | 418 |
+
+**Why the last were last: they waited for a core.** Work is 3% of a usual call. Of the slowest 1%, 48% were due in the 200 ms after a round's start, which has 10% of all calls, and 67% took a hop.
+No node or caller stands out, and neither do switches of snapshots (6% against 4%). In a round, eight batch threads and up to eight staging threads run beside eight serving threads and the tunnel, with a third of their weight each.
+
+### A snapshot
+
+| Seconds from the round's start, in the median snapshot | Half of the machines | 90% | The last | The last, at worst | The last was |
+|---|---|---|---|---|---|
+| Sealed | 2.9 | 4.4 | 4.4 | 5.0 | One traffic machine in 62% of rounds |
+| Committed | 3.2 | 3.3 | 3.3 | 3.4 | The leader stops waiting for seals at 3 s, so some regions miss each snapshot |
+| Staged | 7.6 | 7.7 | 7.7 | 9.1 | In half of the rounds, the node that began with the most regions |
+| Switched | 7.6 | 7.7 | 7.7 | 9.1 | Any |
+
+There is no tail here. All machines are slow together, because staging yields to calls and waits for a core longer than it runs.
+
+### The machines
+
+| Cores | Nine query machines, of 72 | Three ingest and traffic machines, of 24, in the first minute |
+|---|---|---|
+| Computing | 24: serving 10.5, batches 5.1, matrices 1.3, staging 6.8 | 11: owners and followers about 4.7 each, ingest 1.4 |
+| In the kernel for the nodes: sockets and page faults | 4.8, with 110,000 faults a second | 2.0, with 320,000 |
+| Sending: the tunnel | 8.9, for 165 MB and 100,000 packets a second | 2.1, for 350 MB |
+| Waiting for a disk | 0.2 | 0.1 |
+| Taken by the host | 3.4 | 1.3 |
+| Idle | 28 | 6.9 |
+| Threads that were ready, and waited for a core | Serving 6.3, batches 8.1, staging 12, matrices 4.7 | Owners 7.0, followers 7.0, ingest 3.6 |
+
+Staging took 4.6 cores with three copies of each region, and 8.2 once the planner had given hot regions nine, although stock clients kept all nodes equally busy.
+
+### Faults
+
+These ran for 500 s at half of the calls, with no `Place`. None of 332 sampled answers differed from Dijkstra's, none went back, and none was degraded. A jam showed after 107 s, in the midst of the first row.
+
+| Fault | Result |
+|---|---|
+| All 8 M drivers jump, as the tool's fleet starts again with the same ids | **Nearly all pushes were refused for 100 s, and answers became 240 s old.** Looking for ways to the far fixes took over 30% of a machine. Followers then fell behind and took new copies, each of which paused its owner for up to 5 s. Regions moved between machines that were all full, and the map's pages were pushed out of memory |
+| A zone is cut off for 70 s | 14 matching calls failed in the first 20 s. **Then the six nodes collapsed until the zone came back:** 20,400 failed, and 5 M other calls. Batches that were seconds old took over 2 cores of each |
+| A second caller, with a fifth of the shares, offers 0.8 continents for 40 s | **5,000 of the first one's matching calls failed,** and their median rose from 6 ms to 60 |
+| Every node stalls for 1 s | 11,700 failed. The sampled ones all ended within 1.5 s of its start |
+| The leader, a traffic node and two query nodes restart in turn | One matching call failed. The traffic node took 53 s to stop, and a query node 32 s to be ready |
+| A map switch | Not run: a machine's disk holds one such map |
+
+Even between faults, ages were 20 to 53 s, for a target of 30.
+
+### What follows
+
+The machines were busy, and the tail is waiting for a core. So: make `Place` cheap and keep it off the threads that read calls; let rounds and staging take only cores that calls leave; add no copies where no node has room;
+drop batches that are too old to matter; and let followers, copies and moves rest while an owner is behind.
