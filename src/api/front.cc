@@ -317,6 +317,7 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
   client::Destination replicas = context.home.replicas();
   client::Effort effort = urgency == client::Urgency::kBulk ? client::Effort::bulk(context.deadline)
                                                             : client::Effort::quick(context.deadline);
+  effort.is_long = urgency != client::Urgency::kBulk && client::is_long(request);
   if (queries_ == nullptr) effort.is_lasting = is_for_lack_of_lease;
   if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
     const Served& served = served_now(own);

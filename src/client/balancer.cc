@@ -175,7 +175,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   }
   const bool was_turned_away = reply && (reply->status == 429 || reply->status == 503);
   if (was_turned_away && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
-  const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > pace_.least_latency;
+  const bool was_slow = call->effort.is_brief() && now - sent - kSlowAfter > pace_.least_latency;
   if (reply && (reply->status != 200 ? is_transient(net::error_in(*reply).code) : was_slow))
     peer.health.note_behind(now);
   // "No route" is an answer too.
@@ -186,7 +186,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   if (!call->done) return;
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
-  if (call->effort.lane == net::Lane::kQuick) pace_.usual_latency += (now - sent - pace_.usual_latency) / 64;
+  if (call->effort.is_brief()) pace_.usual_latency += (now - sent - pace_.usual_latency) / 64;
   pace_.least_latency = std::min(pace_.least_latency, now - sent);
   call->answer_delay = now - sent - pace_.least_latency;
   finish(*call, std::move(reply));

@@ -163,6 +163,7 @@ struct Client::State {
                                               : Effort::quick(deadline_in(options.query_deadline));
     if (may_wait_for_costs(request)) effort.deadline = std::max(effort.deadline, deadline_in(options.metric_deadline));
     effort.yields = urgency == Urgency::kOrdinary;
+    effort.is_long = urgency != Urgency::kBulk && is_long(request);
     effort.floor = request.min_snapshot();
     if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
       if (urgency != Urgency::kBulk && !options.json) effort.work = work_of(request);

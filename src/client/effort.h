@@ -21,7 +21,9 @@ struct Effort {
   static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false, false, true}; }
 
   // As a matching call is.
-  bool is_urgent() const { return lane == net::Lane::kQuick && !yields; }
+  bool is_urgent() const { return lane == net::Lane::kQuick && !yields && !is_long; }
+  // Whether the time that it takes shows a queue on its node.
+  bool is_brief() const { return lane == net::Lane::kQuick && !is_long; }
 
   Instant deadline;
   net::Lane lane;
@@ -34,6 +36,8 @@ struct Effort {
   bool writes = false;
   // Whether it fails unsent while an overload costs trips to the same nodes.
   bool is_shed_first = false;
+  // See client::is_long. It is hedged only if its node falls silent.
+  bool is_long = false;
   // If set, tells the refusals that no wait will mend. The call does not persist if it meets only those.
   bool (*is_lasting)(const Error&) = nullptr;
   // For a small matrix or route in protobuf, which may then travel in a Batch: its work_of(), and its floor.

@@ -18,7 +18,8 @@ bool is_push(const PendingCall& call) { return call.gate != nullptr && call.gate
 Duration first_hedge_delay(const PendingCall& call, const Pace& pace) {
   // A batch of probes that had to wait meets slow nodes, and a copy would only slow them more.
   if (is_push(call) && call.started - call.made > BatchWindow::kOverdue) return call.time_allowed() / 3;
-  if (call.effort.lane == net::Lane::kQuick) return std::clamp(4 * pace.usual_latency, kMinHedgeDelay, kMaxHedgeDelay);
+  if (call.effort.is_brief()) return std::clamp(4 * pace.usual_latency, kMinHedgeDelay, kMaxHedgeDelay);
+  if (call.effort.lane == net::Lane::kQuick) return kMaxHedgeDelay;
   const Duration share = std::max((call.effort.deadline - call.started) / 8, kMaxHedgeDelay);
   return is_push(call) ? std::min(share, kMinPushHedgeDelay + 3 * call.gate->window->usual_latency()) : share;
 }
@@ -28,7 +29,7 @@ bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pa
     return std::ranges::any_of(call.tried, [&](const Peer* peer) { return peer->health.was_heard_since(now - time); });
   };
   // In an overload every such call is slow, and unless its node is lost a hedge would only have it answered twice.
-  if (gives_way(call, now) && was_heard_within(kLostAfter / 2)) return false;
+  if ((call.effort.is_long || gives_way(call, now)) && was_heard_within(kLostAfter / 2)) return false;
   // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
   // A stall leaves queues that are longer than usual.
   const bool may_be_queued =

@@ -83,6 +83,11 @@ bool is_bulk(const v1::PlaceRequest& request) {
   return request.points_size() > kMostQuickPlacings || trails_in(request.points()) > 100;
 }
 
+bool is_long(const v1::PlaceRequest& request) {
+  constexpr int kMostPlacings = 48, kPlacingsInATrail = 4;
+  return request.points_size() + kPlacingsInATrail * trails_in(request.points()) > kMostPlacings;
+}
+
 bool is_bulk(const v1::RouteRequest& request) {
   return request.points_size() > (request.continue_straight() ? 3 : 8) || request.alternatives() > 0 ||
          request.with_steps();

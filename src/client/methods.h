@@ -73,6 +73,11 @@ inline bool is_bulk(const v1::MatchRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::IsochroneRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::BatchRequest& request) { return work_of(request) > kMostQuickWork; }
 
+// Whether a call that is not large still takes as long as many matching calls. It has their deadline, but must not hold
+// them up, on a node's thread or in a sender's accounts.
+bool is_long(const v1::PlaceRequest& request);
+bool is_long(const auto& /*request*/) { return false; }
+
 // How hard a sender tries with a call. A node ranks the calls that it gets by its own rules (query/engine/glance.h).
 enum class Urgency { kBulk, kOrdinary, kMatching };
 

@@ -78,7 +78,7 @@ class QueryRole {
   // See Engine::answer.
   template <typename In, typename Out>
   void answer(net::Exchange& exchange, const In& request, const Context& context, Done<Out> done) {
-    if (!context.is_part && !client::is_bulk(request)) {
+    if (!context.is_part && !client::is_bulk(request) && !client::is_long(request)) {
       Worker& here = worker_on(exchange.loop());
       return run_here(here, context, [&] { here.engine.answer(request, context, std::move(done)); });
     }

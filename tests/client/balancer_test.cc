@@ -58,9 +58,10 @@ class TroubledNodes : public testing::Test {
   }
   ~TroubledNodes() override { world.shut_down(); }
 
-  void call(Tally& tally, bool yields, uint32_t region = 0) {
+  void call(Tally& tally, bool yields, uint32_t region = 0, bool is_long = false) {
     Effort effort = Effort::quick(client->now() + kDeadline);
     effort.yields = yields;
+    effort.is_long = is_long;
     client->program<Balancer>()->call(
         Destination::near(RegionId{region}), kMatrix, {}, effort,
         [&tally](const auto& reply) { reply ? ++tally.answered : ++tally.failed[reply.error().code]; });
@@ -244,6 +245,20 @@ TEST_F(TroubledNodes, DeadNodesGetOnlyTrialsAndServeOnceTheyAreBack) {
 
   machines[1]->start();
   expect_full_service_within_a_deadline();
+}
+
+TEST_F(TroubledNodes, LongCallsAreSentOnceToNodesThatWorkAndAgainPastOneThatIsSilent) {
+  for (Node& node : nodes) node.cost = 15ms;
+  Tally places;
+  const auto offer_places = [&] {
+    for (int calls = 0; calls < 100; ++calls, world.run_for(10ms)) call(places, false, 0, true);
+    world.run_for(kDeadline);
+  };
+  offer_places();
+  EXPECT_EQ(attempts(), 100);
+  machines[0]->pause();
+  offer_places();
+  EXPECT_EQ(places.answered, 200);
 }
 
 TEST_F(TroubledNodes, MatchingCallsAreHedgedThoughTripsHaveSpentTheirBudget) {

@@ -86,6 +86,17 @@ class Place(ClusterTest):
             batch = self.call("Batch", {"calls": [{"matrix": matrix}]})
             self.assertEqual(batch["results"][0]["matrix"]["durationsMs"], wanted)
 
+    def test_a_long_call_is_placed_on_a_thread_that_gives_way_to_matching_calls(self):
+        def turns_of_yielding_threads():
+            tasks = [task for node in self.nodes for task in Path(f"/proc/{node['pid']}/task").iterdir()]
+            short = [task for task in tasks if (task / "comm").read_text().strip() == "short"]
+            return sum(int((task / "schedstat").read_text().split()[2]) for task in short)
+
+        before = turns_of_yielding_threads()
+        for _ in range(100):
+            self.assertEqual(len(self.call("Place", {"points": self.middles[:1] * 49})["placements"]), 49)
+        self.assertGreaterEqual(turns_of_yielding_threads() - before, 90)
+
     def test_every_call_lists_a_previous_hint_that_it_ignores(self):
         good, other = self.last_fixes()[:2]
         bad = other | {"previousHint": other["previousHint"][1:]}
