@@ -21,7 +21,7 @@ Only the chosen designs were built, so the others have reasons and no numbers.
 | When a fix is placed | Once, as it arrives, for each driver who is free or finishing. Calls see it only with its hint | Placing at first use puts two round trips into a matching call, and breaks the chain of hints of a driver who is seldom asked about |
 | Rounds | All cities at one instant, as in `--continent`, with each batch from one city | A phase for each city is gentler, and would hide the worst case |
 
-`Roster::write_source` is the one place that times a finishing driver from its drop-off. `via` belongs there.
+`Roster::write_source` is the one place that says how a finishing driver is timed: by `via`, or in the first runs below from its drop-off.
 
 ## First runs
 

@@ -106,3 +106,8 @@ Even between faults, ages were 20 to 53 s, for a target of 30.
 
 The machines were busy, and the tail is waiting for a core. So: make `Place` cheap and keep it off the threads that read calls; let rounds and staging take only cores that calls leave; add no copies where no node has room;
 drop batches that are too old to matter; and let followers, copies and moves rest while an owner is behind.
+
+## The second question
+
+The first run's findings were worked on at once. **What do the same 96 cores carry now, how many carry all of it, and do the faults still break it?** Stock clients learn their URLs at the start,
+so the run begins with fifteen query machines and the whole load, and six of them are then stopped. That is also the scale-down. One fleet drives throughout, and its finishing drivers now have a `via`.

@@ -12,6 +12,7 @@ constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard in
   hot [LON,LAT] [metro=N] [share=0.3]   Set the hot spot's share, and move it to a place or to the Nth largest metro
   rate [times=1]                        Multiply the rates that the run started with
   jam [LON,LAT]                         With --platform: jam a road for five minutes, and time its way into answers
+  place [share=1]                       With --placing hints: place only this share of the drivers
 Exits with 1 if any call failed.)";
 
 constexpr double kCallsPerThread = 30'000;
@@ -58,6 +59,7 @@ struct Options {
   uint32_t shard = 0;
   uint32_t shards = 1;
   std::string only;
+  bool without_via = false;
   double start_unix_s = 0;
   std::filesystem::path phases;
   std::optional<unsigned> retries;
@@ -175,9 +177,12 @@ std::unique_ptr<sim::Service> connect(const Options& options, unsigned threads) 
 
 Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& demand, sim::Load& load,
               sim::Platform* platform) {
-  if (order.verb == "jam") {
-    if (platform == nullptr) return error(Code::kInvalidArgument, "a jam needs the fleet of --platform");
-    return platform->jam({.near = order.place}).map([](size_t /*number*/) {});
+  if ((order.verb == "jam" || order.verb == "place") && platform == nullptr)
+    return error(Code::kInvalidArgument, "'{}' needs the fleet of --platform", order.verb);
+  if (order.verb == "jam") return platform->jam({.near = order.place}).map([](size_t /*number*/) {});
+  if (order.verb == "place") {
+    platform->set_placed_share(order.number("share"));
+    return {};
   }
   if (order.verb == "rate") {
     load.set_factor(order.number("times"));
@@ -193,8 +198,10 @@ Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& d
 
 int run_load(const Options& given) {
   // What an order leaves out stays as it is.
-  const sim::Grammar grammar{
-      {"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}}, {"rate", {{"times", 1, 0.01, 100}}}, {"jam", {}}};
+  const sim::Grammar grammar{{"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}},
+                             {"rate", {{"times", 1, 0.01, 100}}},
+                             {"jam", {}},
+                             {"place", {{"share", 1, 0, 1}}}};
   if (given.shard >= given.shards)
     fail(Code::kInvalidArgument, "--shard {} must be below --shards {}", given.shard, given.shards);
   if (!given.phases.empty() && given.via == "library")
@@ -222,8 +229,13 @@ int run_load(const Options& given) {
   std::optional<sim::Platform> platform;
   if (options.platform && options.only != "others") {
     demand.add_venues(options.load.seed);
-    const sim::PlatformOptions fleet_options{options.drivers.value_or(0), fleet,         kPlacings.at(options.placing),
-                                             options.load.seed,           options.shard, options.shards};
+    const sim::PlatformOptions fleet_options{options.drivers.value_or(0),
+                                             fleet,
+                                             kPlacings.at(options.placing),
+                                             options.load.seed,
+                                             options.shard,
+                                             options.shards,
+                                             options.without_via ? sim::Finishing::kFromDropOff : sim::Finishing::kVia};
     std::unique_ptr<sim::Service> placing;
     if (fleet_options.placing == sim::Placing::kHints)
       placing = connect(options, threads_for(fleet_options.drivers / kDriversPerPlacingThread / options.shards));
@@ -305,6 +317,10 @@ void add_platform_options(CLI::App& app, Options& options) {
       ->needs(platform);
   app.add_option("--rounds", options.rounds, "Matching calls a second in its rounds, whatever the scale")
       ->check(between(0, kMostCallsPerSecond))
+      ->needs(platform);
+  // Lets the load run against 0.10.0, which has no `via`. Off, as dispatch would send it. Turn it on for an upgrade.
+  // See journal/platform-load.md.
+  app.add_flag("--without-via", options.without_via, "Its drivers who are finishing are timed from their drop-offs")
       ->needs(platform);
   app.add_option("--shards", options.shards, "Processes that share its drivers and calls, each in a strip of the map")
       ->check(between(1, 1000))

@@ -63,6 +63,7 @@ class PlatformLoad(ClusterTest):
                 sources = [source for call in calls for source in call["request"]["sources"]]
                 self.assertEqual({source.get("profile") for source in sources}, {None, "bicycle"})
                 self.assertFalse(any("trail" in source for source in sources))
+                self.assertAlmostEqual(sum("via" in source for source in sources) / len(sources), 0.18, delta=0.12)
                 for call in calls:
                     self.assertEqual(len(call["answer"]["distancesM"]), len(call["request"]["sources"]))
 
@@ -83,6 +84,10 @@ class PlatformLoad(ClusterTest):
                 sources = [source for call in calls for source in call["request"]["sources"]]
                 self.assertEqual({source.get("profile") for source in sources if "hint" in source}, {None, "bicycle"})
                 self.assertFalse(any("trail" in source or "previousHint" in source for source in sources))
+
+    def test_an_order_stops_the_placing(self):
+        summary, _, _ = self.load("--placing", "hints", "--without-via", "--at", "0 place share=0")
+        self.assertLess(summary["platform"]["placedPerSecond"] / summary["platform"]["probesPerSecond"], 0.1)
 
     def serve_unwell(self):
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Unwell))

@@ -165,14 +165,16 @@ class OrdinaryService final : public Service {
     try_once(std::make_unique<Tries>(thread, std::move(encoded), deadline, is_bulk, std::move(finish), &client));
   }
 
-  // The client itself if its URL is ready, or if none is found to be. Otherwise another of the thread's.
+  // The client itself if its URL is ready. Otherwise the best of some others of the thread's.
   Client& with_ready_url(Thread& thread, Client& client) const {
-    if (!ready_ || ready_->is_ready(client.url)) return client;
-    for (size_t draw = 0; draw < 4 * options_.urls.size(); ++draw) {
+    if (!ready_) return client;
+    Client* best = &client;
+    for (size_t draw = 0; draw < 8 * options_.urls.size() && ready_->state(best->url) != ReadyUrls::State::kReady;
+         ++draw) {
       Client& other = thread.clients[thread.random.below(thread.clients.size())];
-      if (ready_->is_ready(other.url)) return other;
+      if (ready_->state(other.url) < ready_->state(best->url)) best = &other;
     }
-    return client;
+    return *best;
   }
 
   void try_once(std::unique_ptr<Tries> tries) {
@@ -192,7 +194,7 @@ class OrdinaryService final : public Service {
     Thread& thread = tries->thread;
     net::Loop& loop = thread.loop.loop();
     const bool is_late = response ? response->status == 504 : response.error().code == Code::kDeadlineExceeded;
-    if (ready_ && !response) ready_->suspect(tries->client->url);
+    if (ready_ && !response) ready_->suspect(tries->client->url, response.error());
     const bool is_worth_it = is_retried(response) || (ready_ && is_late);
     if (!is_worth_it || tries->count > retries_ || loop.now() + kRetryPause >= tries->deadline)
       return tries->done(response, *tries);

@@ -46,7 +46,8 @@ Platform::Platform(const map::Map& map, const Demand& demand, const client::Opti
     : demand_(demand),
       shards_(options.shards),
       territory_(demand.places(), options.shard, options.shards),
-      roster_(most_of_kind(options) * options.profiles.size(), options.profiles.front(), options.placing) {
+      roster_(most_of_kind(options) * options.profiles.size(), options.profiles.front(), options.placing,
+              options.finishing) {
   if (placing_service) placer_ = std::make_unique<Placer>(roster_, std::move(placing_service));
   const uint64_t kinds = options.profiles.size();
   for (uint64_t kind = 0; kind < kinds; ++kind) {
@@ -70,11 +71,13 @@ Platform::Platform(const map::Map& map, const Demand& demand, const client::Opti
 
 void Platform::hear(uint64_t first_number, const Places& places, const Fleet& fleet, std::span<const Upload> uploads) {
   const bool is_placing = placer_ && has_started_;
+  const double placed_share = placed_share_;
   std::vector<Placer::Fix> to_place;
   for (const Upload& upload : uploads) {
     if (!territory_.is_near(upload.reading.place)) continue;
     const auto number = static_cast<uint32_t>(first_number + fleet.number_of(upload.truth.member) / shards_);
-    if (is_placing && duty_of(upload.driver, upload.truth.unix_ms) != Duty::kBusy) {
+    const bool is_chosen = static_cast<double>(number % 100) < 100 * placed_share;
+    if (is_placing && is_chosen && duty_of(upload.driver, upload.truth.unix_ms) != Duty::kBusy) {
       to_place.push_back({number, upload});
     } else {
       roster_.take(number, upload, places);

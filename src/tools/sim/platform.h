@@ -19,6 +19,7 @@ struct PlatformOptions {
   // Processes with one seed share the drivers and the pickups, each in a Territory of its own.
   uint32_t shard = 0;
   uint32_t shards = 1;
+  Finishing finishing = Finishing::kVia;
 };
 
 // Safe to share between threads. Borrows the map and the demand.
@@ -45,6 +46,8 @@ class Platform {
   // Adds the timings of probes and of `Place`, and the use of fixes to the report of a window, or to the summary. For
   // one thread.
   void add_to(pb::Report& report);
+  // With hints, only this share of the drivers is placed from now on. The others are sent as lone fixes.
+  void set_placed_share(double share) { placed_share_ = share; }
   // As Simulation::jam, for the first profile.
   Result<size_t> jam(const JamOptions& options) { return vehicles_.front().simulation->jam(options); }
   // As Simulation::finish.
@@ -69,6 +72,7 @@ class Platform {
   Roster::Counts at_start_;
   Roster::Counts at_window_start_;
   std::unique_ptr<Placer> placer_;
+  std::atomic<double> placed_share_ = 1;
   // The fixes from before the start come all at once, so they are not placed.
   std::atomic<bool> has_started_ = false;
   // Last, so that their threads end before the roster.

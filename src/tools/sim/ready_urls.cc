@@ -22,7 +22,9 @@ void ReadyUrls::check(Server& server) {
   net::Loop& loop = thread_.loop();
   loop.send(server.url, {.verb = "GET", .target = "/ready"}, kReadyCheckPatience, net::Lane{},
             [this, &loop, &server](const Result<net::Response>& response) {
-              server.is_ready = response && response->status == 200;
+              server.state = !response                 ? state_after(response.error())
+                             : response->status == 200 ? State::kReady
+                                                       : State::kDown;
               loop.after(kReadyCheckPause, [this, &server] { check(server); });
             });
 }

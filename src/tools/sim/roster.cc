@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kDutyCycleMs = 1'200'000;
 constexpr uint64_t kFreeMs = kDutyCycleMs / 3;
 constexpr uint64_t kFinishingMs = 90'000;
+constexpr uint32_t kDropOffDwellMs = 45'000;
 // About as far as a car gets in town while it is finishing.
 constexpr double kFarthestDropOffM = 700;
 
@@ -27,8 +28,8 @@ Duty duty_of(uint64_t driver, int64_t unix_ms) {
   return into_cycle_ms < kDutyCycleMs - kFinishingMs ? Duty::kBusy : Duty::kFinishing;
 }
 
-Roster::Roster(size_t drivers, Profile profile, Placing placing)
-    : profile_(profile), placing_(placing), drivers_(drivers), candidates_(drivers) {}
+Roster::Roster(size_t drivers, Profile profile, Placing placing, Finishing finishing)
+    : profile_(profile), placing_(placing), finishing_(finishing), drivers_(drivers), candidates_(drivers) {}
 
 void Roster::take(uint32_t number, const Upload& upload, const Places& places, std::string_view hint) {
   Driver& driver = drivers_[number];
@@ -86,7 +87,11 @@ void Roster::extend_trail(Driver& driver, const Upload& upload) const {
 void Roster::write_source(const Driver& driver, v1::Point& source) const {
   if (driver.profile != profile_) source.set_profile(std::string{name_of(driver.profile)});
   // This is the only place that says how a driver who is finishing is timed.
-  if (driver.duty == Duty::kFinishing) return write_pin(driver.drop_off, source);
+  if (driver.duty == Duty::kFinishing) {
+    if (finishing_ == Finishing::kFromDropOff) return write_pin(driver.drop_off, source);
+    write_pin(driver.drop_off, *source.add_via());
+    source.mutable_via(0)->set_dwell_ms(kDropOffDwellMs);
+  }
   if (placing_ != Placing::kTrails) {
     write_pin(driver.fix.place, source);
     if (driver.fix.heading) source.set_heading(*driver.fix.heading);

@@ -22,6 +22,10 @@ Duty duty_of(uint64_t driver, int64_t unix_ms);
 // What a call sends of a driver beside its latest fix.
 enum class Placing { kPlain, kTrails, kHints };
 
+// How a call times a driver who is finishing: from its fix by way of its drop-off, or from the drop-off alone, as with
+// a release that has no `via`.
+enum class Finishing { kVia, kFromDropOff };
+
 // Drivers who are free or finishing are *candidates*. Safe to share between threads.
 class Roster {
  public:
@@ -43,7 +47,7 @@ class Roster {
   };
 
   // Drivers are numbered from 0. A call is for `profile`, and names that of each driver who has another.
-  Roster(size_t drivers, Profile profile, Placing placing);
+  Roster(size_t drivers, Profile profile, Placing placing, Finishing finishing = Finishing::kFromDropOff);
 
   // Takes a fix of the driver with this number, who is on the roads of `places`. One that is no newer than the last is
   // ignored. A new id under the number is a new driver, with no trail. `hint` is what `Place` gave for the fix.
@@ -87,6 +91,7 @@ class Roster {
 
   const Profile profile_;
   const Placing placing_;
+  const Finishing finishing_;
   std::vector<Driver> drivers_;
   Nearby candidates_;
   alignas(64) std::atomic<uint64_t> replaced_ = 0;
