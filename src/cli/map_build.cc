@@ -10,11 +10,16 @@
 #include "cli/map_summary.h"
 #include "cli/progress_bar.h"
 #include "import/read_osm.h"
+#include "ingest/owner/layouts.h"
 #include "overlay/layout.h"
 #include "prepare/build_map.h"
 
 namespace kestrel::cli::map_build_command {
 namespace {
+
+// Layouts cut an owner's set-up to a fourteenth, and make the file three quarters larger. Above this size they are off,
+// as four such files would crowd a disk of 50 GiB. Turn them on if it has room. See journal/stored-layouts.md.
+constexpr size_t kMostSegmentsWithLayouts = 32'000'000;
 
 struct Options {
   std::filesystem::path osm;
@@ -25,6 +30,7 @@ struct Options {
   std::string time_zone;
   std::vector<std::filesystem::path> holidays;
   int threads = tbb::info::default_concurrency();
+  std::optional<bool> stores_layouts;
   bool json = false;
 };
 
@@ -74,6 +80,8 @@ int build(const Options& options) {
   bar.show("reading", 0);
   import::Imported imported =
       import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, local, profiles);
+  if (options.stores_layouts.value_or(imported.network.segments.size() <= kMostSegmentsWithLayouts))
+    settings.layouts = ingest::all_layouts();
   prepare::build_map(std::move(imported.network), settings, options.out);
   bar.finish();
 
@@ -114,6 +122,8 @@ void add_options(CLI::App& app, Options& options) {
       ->allow_extra_args(false);
   app.add_option("--threads", options.threads, "By default, one a core. The map is the same on any number")
       ->check(CLI::Range(1, 1024));
+  app.add_flag("--layouts,!--no-layouts", options.stores_layouts,
+               "Whether the file is 75% larger, and nodes start sooner. By default it is, up to 32 M segments");
   app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 

@@ -36,8 +36,9 @@ std::vector<Crossing> crossings_of(const Map& map) {
 
 }  // namespace
 
-Map Map::open(const std::filesystem::path& file) {
-  const MapFile read = read_map_file(file);
+Map Map::open(const std::filesystem::path& file) { return open(read_map_file(file)); }
+
+Map Map::open(const MapFile& read) {
   const auto findings = std::make_shared<Findings>();
   Map map = open(read, findings, nullptr);
   *findings = {inbound_segments(map), crossings_of(map)};

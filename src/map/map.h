@@ -55,6 +55,19 @@ struct ProfileEnds {
   uint64_t words = 0;
 };
 
+// See layouts.h.
+enum class LayoutKind : uint16_t { kCells, kPredecessors, kPieces, kCorridors };
+
+// One array of a region's layout.
+struct StoredArray {
+  RegionId region;
+  LayoutKind kind{};
+  uint16_t version = 0;
+  // In Map::Arrays::layout_bytes.
+  uint64_t first_byte = 0;
+  uint64_t bytes = 0;
+};
+
 // An entry or exit of a region.
 struct Crossing {
   SegmentId segment;
@@ -103,10 +116,15 @@ class Map {
     // In the order of Profile. Empty if the map has only cars.
     std::span<const ProfileEnds> profiles;
     std::span<const Booth> booths;  // Ascending.
+    // For layouts.h. Both may be empty.
+    std::span<const StoredArray> layouts;  // Ascending by region.
+    std::span<const char> layout_bytes;
   };
 
   // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.
   static Map open(const std::filesystem::path& file);
+  // For a whole map that needs no check, such as one that is being built.
+  static Map open(const MapFile& read);
 
   // What is found by reading all over the file. Both are ascending.
   struct Findings {
@@ -119,6 +137,11 @@ class Map {
   Pager* pager() const { return pager_; }
   const Findings& findings() const { return *findings_; }
   std::string_view file_bytes() const;
+  // Keeps the arrays where they are.
+  const std::shared_ptr<const MapFile>& file() const { return file_; }
+  std::span<const char> bytes_of(const StoredArray& array) const {
+    return arrays_.layout_bytes.subspan(array.first_byte, array.bytes);
+  }
 
   // A hash of the whole content, as 16 hex digits.
   const std::string& id() const { return id_; }

@@ -23,7 +23,6 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::array<char, 8> kMagic{'K', 'E', 'S', 'T', 'R', 'M', 'A', 'P'};
-constexpr uint32_t kVersion = 4;
 constexpr size_t kAlignment = 64;
 constexpr size_t kChunkBytes = size_t{4} << 20;
 
@@ -37,7 +36,7 @@ struct Preamble {
   size_t section_count() const { return version == 1 ? 17 : version < 4 ? 21 : count_or_side; }
 
   std::array<char, 8> magic = kMagic;
-  uint32_t version = kVersion;
+  uint32_t version = kMapVersion;
   // Before version 4, 1 if traffic keeps left.
   uint32_t count_or_side = 0;
   uint64_t file_size = 0;
@@ -86,6 +85,8 @@ size_t for_each_section(Arrays& arrays, Visit visit) {
   visit(index++, "holidays", arrays.holidays);
   visit(index++, "profiles", arrays.profiles);
   visit(index++, "booths", arrays.booths);
+  visit(index++, "layouts", arrays.layouts);
+  visit(index++, "layout_bytes", arrays.layout_bytes);
   return index;
 }
 
@@ -193,9 +194,9 @@ Header checked_header(std::string_view bytes, const std::string& name) {
   Header header;
   if (bytes.size() < sizeof(Preamble)) refuse("the map {} is truncated within its header", name);
   std::memcpy(static_cast<Preamble*>(&header), bytes.data(), sizeof(Preamble));
-  if (header.version < 1 || header.version > kVersion) {
+  if (header.version < 1 || header.version > kMapVersion) {
     refuse("the map {} has format version {}, and this program reads 1 to {}; build the map again", name,
-           header.version, kVersion);
+           header.version, kMapVersion);
   }
   if (bytes.size() < header.size()) refuse("the map {} is truncated or damaged within its header", name);
   const auto* sections = reinterpret_cast<const Section*>(bytes.data() + sizeof(Preamble));

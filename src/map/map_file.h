@@ -11,6 +11,8 @@
 
 namespace kestrel::map {
 
+constexpr uint32_t kMapVersion = 4;
+
 // Writes `file` aside, syncs it and renames it into place. Throws a Failure that names the cause.
 // `check` is given the draft, and may throw to keep it from being put in place.
 void write_map_file(const Map::Arrays& arrays, const std::filesystem::path& file,

@@ -13,31 +13,35 @@ int64_t in_units(int64_t value, unsigned unit) { return (value + unit / 2) >> st
 
 }  // namespace
 
-PackedPieces::PackedPieces(std::span<const std::span<const Piece>> runs) {
+map::Layout PackedPieces::pack(std::span<const std::span<const Piece>> runs) {
   std::vector<size_t> firsts{0};
   for (const std::span<const Piece> run : runs) firsts.push_back(firsts.back() + run.size());
-  pieces_.resize(firsts.back());
-  groups_.resize(firsts.back() / kGroupPieces);
+  HugeVector<Packed> pieces(firsts.back());
+  HugeVector<Group> groups(firsts.back() / kGroupPieces);
   std::vector<std::vector<Piece>> whole(runs.size());
-  tbb::parallel_for(size_t{0}, runs.size(), [&](size_t run) { whole[run] = add_run(runs[run], firsts[run]); });
+  tbb::parallel_for(size_t{0}, runs.size(),
+                    [&](size_t run) { whole[run] = add_run(runs[run], firsts[run], pieces, groups); });
+  HugeVector<Piece> all_whole;
   for (size_t run = 0; run < runs.size(); ++run) {
     for (size_t first = firsts[run]; first < firsts[run + 1]; first += kGroupPieces)
-      groups_[first / kGroupPieces].first_whole += whole_.size();
-    whole_.insert(whole_.end(), whole[run].begin(), whole[run].end());
+      groups[first / kGroupPieces].first_whole += all_whole.size();
+    all_whole.insert(all_whole.end(), whole[run].begin(), whole[run].end());
   }
+  return map::make_layout(std::move(pieces), std::move(groups), std::move(all_whole));
 }
 
-std::vector<Piece> PackedPieces::add_run(std::span<const Piece> run, size_t first) {
+std::vector<Piece> PackedPieces::add_run(std::span<const Piece> run, size_t first, std::span<Packed> pieces,
+                                         std::span<Group> groups) {
   std::vector<Piece> whole;
   for (size_t at = 0; at < run.size(); ++at) {
-    Group& group = groups_[(first + at) / kGroupPieces];
+    Group& group = groups[(first + at) / kGroupPieces];
     if (at % kGroupPieces == 0) {
       group = group_of(run.subspan(at, kGroupPieces));
       group.first_whole = whole.size();
     }
     const std::optional<Packed> fitted = packed(run[at], first + at, group);
     const auto number = static_cast<uint8_t>(whole.size() - group.first_whole);
-    pieces_[first + at] = fitted.value_or(Packed{.segment = number, .next_count = Packed::kWhole});
+    pieces[first + at] = fitted.value_or(Packed{.segment = number, .next_count = Packed::kWhole});
     if (!fitted) whole.push_back(run[at]);
   }
   return whole;

@@ -7,6 +7,7 @@
 
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
+#include "map/layouts.h"
 #include "match/piece.h"
 
 namespace kestrel::match {
@@ -19,7 +20,8 @@ class PackedPieces {
 
   PackedPieces() = default;
   // Numbers them through all runs, each of which is of whole groups.
-  explicit PackedPieces(std::span<const std::span<const Piece>> runs);
+  static map::Layout pack(std::span<const std::span<const Piece>> runs);
+  explicit PackedPieces(const map::Layout& layout) { map::unpack_layout(layout, pieces_, groups_, whole_); }
 
   size_t size() const { return pieces_.size(); }
   Piece operator[](PieceId id) const {
@@ -81,11 +83,12 @@ class PackedPieces {
   static Group group_of(std::span<const Piece> pieces);
   static std::optional<Packed> packed(const Piece& piece, size_t number, const Group& group);
   // Returns those that do not fit.
-  std::vector<Piece> add_run(std::span<const Piece> run, size_t first);
+  static std::vector<Piece> add_run(std::span<const Piece> run, size_t first, std::span<Packed> pieces,
+                                    std::span<Group> groups);
 
-  HugeVector<Packed> pieces_;
-  HugeVector<Group> groups_;
-  HugeVector<Piece> whole_;
+  map::SharedArray<Packed> pieces_;
+  map::SharedArray<Group> groups_;
+  map::SharedArray<Piece> whole_;
 };
 
 }  // namespace kestrel::match

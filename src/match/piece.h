@@ -41,6 +41,7 @@ struct alignas(32) Piece {
   bool signal : 1 = false;
   // A turn at its end enters a restriction via ways. A packed piece does not tell.
   bool enters_restriction : 1 = false;
+  uint8_t spare : 5 = 0;
 };
 static_assert(sizeof(Piece) == 32);
 

@@ -133,11 +133,26 @@ std::set<JunctionId> rim_of(const map::Map& map, RegionId region) {
   return rim;
 }
 
-// A new owner waits for this, so runs of junctions are cut on all threads. The rim is the last run.
+constinit const map::LayoutRecipe kPiecesRecipe{map::LayoutKind::kPieces, 1, PieceGraph::lay_out};
+
 PieceGraph::PieceGraph(const map::Map& map, RegionId region)
     : own_map_(std::make_unique<map::Map>(map)), map_(*own_map_), junctions_(map.region(region).junctions) {
+  const map::Layout layout = kPiecesRecipe.of(map, region);
+  map::SharedArray<RimJunction> rim;
+  map::unpack_layout({layout.end() - 2, layout.end()}, own_first_, rim);
+  number_rim(rim);
+  packed_ = PackedPieces{{layout.begin(), layout.end() - 2}};
+}
+
+void PieceGraph::number_rim(std::span<const RimJunction> rim) {
+  for (const auto [junction, first] : rim) rim_first_.add(junction, first);
+}
+
+// A new owner may wait for this, so runs of junctions are cut on all threads. The rim is the last run.
+map::Layout PieceGraph::lay_out(const map::Map& map, RegionId region) {
+  const IdRange<JunctionId> junctions = map.region(region).junctions;
   constexpr size_t kJunctionsPerRun = 4096;
-  std::vector<Run> runs(junctions_.size() / kJunctionsPerRun + 2);
+  std::vector<Run> runs(junctions.size() / kJunctionsPerRun + 2);
   std::set<JunctionId> rim;
   const auto cut_rim = [&] {
     rim = rim_of(map, region);
@@ -145,30 +160,39 @@ PieceGraph::PieceGraph(const map::Map& map, RegionId region)
     runs.back().fill_group();
   };
   const auto cut_run = [&](size_t run) {
-    const size_t end = std::min<size_t>((run + 1) * kJunctionsPerRun, junctions_.size());
-    for (size_t index = run * kJunctionsPerRun; index < end; ++index) runs[run].add(map, junctions_[index]);
+    const size_t end = std::min<size_t>((run + 1) * kJunctionsPerRun, junctions.size());
+    for (size_t index = run * kJunctionsPerRun; index < end; ++index) runs[run].add(map, junctions[index]);
     runs[run].fill_group();
   };
   tbb::parallel_invoke(cut_rim, [&] { tbb::parallel_for(size_t{0}, runs.size() - 1, cut_run); });
 
   std::vector<uint32_t> starts;
   std::vector<std::span<const Piece>> pieces;
-  own_first_.reserve(junctions_.size() + rim.size());
+  HugeVector<PieceId> firsts;
+  firsts.reserve(junctions.size() + rim.size());
   for (size_t start = 0; const Run& run : runs) {
-    for (const uint32_t first : run.firsts) own_first_.emplace_back(start + first);
+    for (const uint32_t first : run.firsts) firsts.emplace_back(start + first);
     starts.push_back(std::exchange(start, start + run.pieces.size()));
     pieces.emplace_back(run.pieces);
   }
-  for (size_t index = junctions_.size(); const JunctionId junction : rim) rim_first_.add(junction, own_first_[index++]);
-  own_first_.resize(junctions_.size());
+  std::vector<RimJunction> rim_firsts;
+  for (size_t index = junctions.size(); const JunctionId junction : rim)
+    rim_firsts.push_back({junction, firsts[index++]});
+  firsts.resize(junctions.size());
+  PieceGraph numbered{map};
+  numbered.junctions_ = junctions;
+  numbered.own_first_ = map::SharedArray{std::move(firsts)};
+  numbered.number_rim(rim_firsts);
 
   tbb::parallel_for(size_t{0}, runs.size(), [&](size_t run) {
     for (Piece& piece : runs[run].pieces) {
       piece.first_next.value += starts[run];
-      if (piece.ends_segment) link_turns(piece, first_leaving(map.segment(piece.segment).head));
+      if (piece.ends_segment) numbered.link_turns(piece, numbered.first_leaving(map.segment(piece.segment).head));
     }
   });
-  packed_ = PackedPieces{pieces};
+  map::Layout layout = PackedPieces::pack(pieces);
+  layout.insert(layout.end(), {numbered.own_first_.as<char>(), map::SharedArray{std::move(rim_firsts)}.as<char>()});
+  return layout;
 }
 
 PieceId PieceGraph::slots_at(JunctionId junction) {

@@ -20,6 +20,8 @@ struct Spot {
 // Other regions' junctions whose fixes this region also gets, and those that a road joins to it.
 std::set<JunctionId> rim_of(const map::Map& map, RegionId region);
 
+extern const map::LayoutRecipe kPiecesRecipe;
+
 // Holds the region's segments and a rim of other regions' around them, so that a car next door is not pulled onto our
 // roads and one that arrives is already being followed. Such a graph is packed and immutable.
 //
@@ -28,6 +30,7 @@ class PieceGraph {
  public:
   PieceGraph(const map::Map& map, RegionId region);
   explicit PieceGraph(const map::Map& map) : map_(map) {}
+  static map::Layout lay_out(const map::Map& map, RegionId region);
 
   // Add an original segment, or those that follow a segment's last piece. Pieces keep their ids, but move. Their turns
   // tell only whether they are banned.
@@ -64,6 +67,12 @@ class PieceGraph {
   SegmentId copy_after(SegmentId copy, const Piece& last, SegmentId onto) const;
 
  private:
+  struct RimJunction {
+    JunctionId junction;
+    PieceId first;
+  };
+
+  void number_rim(std::span<const RimJunction> rim);
   // Not valid beyond the rim.
   PieceId first_leaving(JunctionId junction) const;
   PieceId first_piece(SegmentId segment) const;
@@ -78,7 +87,7 @@ class PieceGraph {
   // One of these two is empty.
   PackedPieces packed_;
   HugeVector<Piece> pieces_;
-  std::vector<PieceId> own_first_;
+  map::SharedArray<PieceId> own_first_;
   FirstPieces rim_first_;
 };
 

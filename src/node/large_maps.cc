@@ -36,6 +36,7 @@ LargeMaps::LargeMaps(fs::path folder, const LargeMapOptions& options)
     : folder_(std::move(folder)),
       whole_bytes_(options.whole_bytes),
       in_parts_(options.in_parts),
+      unused_layouts_(options.unused_layouts),
       sources_(std::make_shared<PageSources>(options.ingest_urls, options.credentials)) {}
 
 std::shared_ptr<const std::string> LargeMaps::index_bytes(const std::string& map_id) const {
@@ -53,7 +54,7 @@ map::Map LargeMaps::open(map::pb::Index index) {
   const auto source = [sources = sources_, id](const map::PagedFile::Fetch& fetch) {
     return sources->fetch(id, fetch);
   };
-  return map::Pager::open(std::move(index), better_store(id), source, folder_ / (id + ".parts"));
+  return map::Pager::open(std::move(index), better_store(id), source, folder_ / (id + ".parts"), unused_layouts_);
 }
 
 map::Map LargeMaps::open_from(const fs::path& whole_file) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "map/library.h"
 #include "node/page_sources.h"
@@ -17,6 +18,8 @@ struct LargeMapOptions {
   bool in_parts = false;
   std::vector<std::string> ingest_urls;
   net::Credentials credentials;
+  // Those that its role does not read.
+  std::set<map::LayoutKind> unused_layouts;
 };
 
 // What a node does differently for a large map. In its MapFolder it keeps ID.index, and unless it has ID.map, the
@@ -52,6 +55,7 @@ class LargeMaps {
   const std::filesystem::path folder_;
   const uint64_t whole_bytes_;
   const bool in_parts_;
+  const std::set<map::LayoutKind> unused_layouts_;
   const std::shared_ptr<PageSources> sources_;
   Instant shared_at_ = BootClock::now();
   Instant swept_at_ = BootClock::now();

@@ -49,7 +49,9 @@ std::shared_ptr<net::ClusterId> name_cluster_in(net::Credentials& credentials) {
 LargeMapOptions large_map_options(const NodeOptions& options) {
   net::Credentials as_a_tool = options.server.credentials;  // The node is in no cluster yet.
   as_a_tool.cluster = nullptr;
-  return {options.whole_map_bytes, options.role != cluster::pb::INGEST, normal_urls(options.ingest_urls), as_a_tool};
+  using enum map::LayoutKind;
+  return {options.whole_map_bytes, options.role != cluster::pb::INGEST, normal_urls(options.ingest_urls), as_a_tool,
+          options.role == cluster::pb::QUERY ? std::set{kPieces, kCorridors} : std::set<map::LayoutKind>{}};
 }
 
 net::ServerOptions server_options(const NodeOptions& options, const CallersFile* callers_file) {

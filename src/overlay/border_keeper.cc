@@ -1,22 +1,20 @@
 #include "overlay/border_keeper.h"
 
-#include <tbb/parallel_for.h>
-
 #include <cstring>
 
+#include "base/side_by_side.h"
 #include "overlay/border.h"
 #include "overlay/cells/customizer.h"
-#include "overlay/cells/leaf_forks.h"
-#include "overlay/cells/packed_cells.h"
-#include "overlay/side_by_side.h"
 
 namespace kestrel::overlay {
 
 class BorderKeeper::Units final : public CustomizedUnits {
  public:
-  explicit Units(const RegionLayout& layout);
+  explicit Units(RegionLayout layout);
 
-  void set_barriers(std::shared_ptr<const map::Barriers> barriers);
+  void set_barriers(std::shared_ptr<const map::Barriers> barriers) {
+    if (barriers != layout_.barriers()) layout_ = RegionLayout{layout_, std::move(barriers)};
+  }
 
   BorderCosts border(std::span<const map::Speed> speeds, std::span<const map::Wait> waits) {
     KESTREL_CHECK(speeds.size() == root().segments.size() && (waits.empty() || waits.size() == speeds.size()));
@@ -27,13 +25,11 @@ class BorderKeeper::Units final : public CustomizedUnits {
   }
 
   size_t bytes() const {
-    size_t bytes = std::span{times_}.size_bytes() + std::span{places_}.size_bytes() + std::span{leaves_}.size_bytes() +
-                   std::span{leaf_entries_}.size_bytes();
-    for (const State& state : states_) bytes += sizeof(Unit) + sizeof(Cell) + sizeof state + state.cells.bytes();
-    return bytes;
+    return layout_.bytes() + std::span{times_}.size_bytes() +
+           units_.size() * (sizeof(Unit) + sizeof(Cell) + sizeof(State));
   }
 
-  const map::Map& map() const override { return map_; }
+  const map::Map& map() const override { return layout_.map(); }
   std::span<const Unit> units() const override { return units_; }
   const Cell& root() const override { return tops_.front(); }
   std::span<const uint32_t> times_through() const override { return times_of(units_.front()); }
@@ -45,11 +41,7 @@ class BorderKeeper::Units final : public CustomizedUnits {
   static constexpr uint32_t kTaskSegments = 32'768;
 
   struct State {
-    // Of a unit with none below it. Its words are its own weights and then its matrices.
-    PackedCells cells;
     size_t first_time = 0;
-    // How often barriers have changed its turns.
-    uint64_t changes = 0;
     // Hashes of what its times were made from, and of them.
     uint64_t source = 0;
     uint64_t through = 0;
@@ -62,8 +54,6 @@ class BorderKeeper::Units final : public CustomizedUnits {
     return {&times_[states_[number_of(unit)].first_time], unit.words - unit.first_through};
   }
 
-  PackedCells pack(const CellTree& tree, const Unit& unit) const;
-  void lay_out(const CellTree::Leaf& leaf, const map::Barriers* barriers, Cell& cell, Arena& arena) const;
   SpeedSource speeds_of(const Unit& unit) const;
   uint64_t hash_speeds(const Unit& unit) const;
   // Of a unit with none below it: its top cell, and its entry-to-exit times.
@@ -72,117 +62,62 @@ class BorderKeeper::Units final : public CustomizedUnits {
   uint64_t update_children(const Unit& unit);
   void update(const Unit& unit);
 
-  map::Map map_;
-  std::shared_ptr<const map::Barriers> barriers_;
+  RegionLayout layout_;
   // These three are by unit. The top cells make a tree of their own.
   std::vector<Unit> units_;
   std::vector<Cell> tops_;
   std::vector<State> states_;
-  // Of the units that have others below them.
-  std::vector<uint16_t> places_;
   HugeVector<uint32_t> times_;
-  // As in a CellTree.
-  std::vector<CellTree::Leaf> leaves_;
-  std::vector<SegmentId> leaf_entries_;
   BorderMeter meter_;
   // Only during a call of `border`.
   std::span<const map::Speed> speeds_;
   std::span<const map::Wait> waits_;
 };
 
-// Kernels read and write whole vectors, so places and times end in spare room.
-BorderKeeper::Units::Units(const RegionLayout& layout)
-    : map_(layout.map()),
-      units_(layout.tree().units),
-      states_(units_.size()),
-      leaves_(layout.tree().leaves),
-      leaf_entries_(layout.tree().leaf_entries) {
-  const CellTree& tree = layout.tree();
-  size_t places = 0, times = 0;
+// Kernels read and write whole vectors, so times end in spare room. The tops' places outlast any change of barriers.
+BorderKeeper::Units::Units(RegionLayout layout)
+    : layout_(std::move(layout)), units_(layout_.tree().units), states_(units_.size()) {
+  size_t times = 0;
   tops_.reserve(units_.size());
   for (const Unit& unit : units_) {
-    Cell& top = tops_.emplace_back(tree.cells[unit.cells.first]);
+    Cell& top = tops_.emplace_back(layout_.tree().cells[unit.cells.first]);
     top.right_child = unit.right_child;
     top.first_word = 0;
     top.is_large = top.has_floors = false;
-    top.forks = nullptr;
-    if (unit.has_units()) places += place_count(top);
     states_[number_of(unit)].first_time = times;
     times += unit.words - unit.first_through + kLineWords;
   }
   times_.resize(times);
-  places_.resize(places + kLineWords);
-  for (uint16_t* next = places_.data(); const Unit& unit : units_) {
-    Cell& top = tops_[number_of(unit)];
-    next = std::copy_n(std::exchange(top.places, next), unit.has_units() ? place_count(top) : 0, next);
-  }
-  tbb::parallel_for(size_t{0}, units_.size(), [&](size_t number) {
-    if (!units_[number].has_units()) states_[number].cells = pack(tree, units_[number]);
-  });
-}
-
-PackedCells BorderKeeper::Units::pack(const CellTree& tree, const Unit& unit) const {
-  std::vector<Cell> cells(&tree.cells[unit.cells.first], tree.cells.get() + unit.cells.end());
-  for (Cell& cell : cells) {
-    cell.first_word += static_cast<int32_t>(weight_words(unit));
-    cell.first_weight = cell.segments.first.value - top_of(unit).segments.first.value;
-    cell.is_large = cell.has_floors = false;
-  }
-  return PackedCells{cells};
-}
-
-void BorderKeeper::Units::set_barriers(std::shared_ptr<const map::Barriers> barriers) {
-  if (barriers == barriers_) return;
-  Arena arena;
-  auto leaf = leaves_.begin();
-  for (const Unit& unit : units_) {
-    State& state = states_[number_of(unit)];
-    std::span<Cell> cells;
-    for (; leaf != leaves_.end() && leaf->cell < unit.cells.end(); ++leaf) {
-      const IdRange<SegmentId> own = map_.leaving(leaf->junctions);
-      if (TurnChanges{barriers.get(), own} == TurnChanges{barriers_.get(), own}) continue;
-      if (cells.empty()) cells = state.cells.unpack(arena);
-      lay_out(*leaf, barriers.get(), cells[leaf->cell - unit.cells.first], arena);
-    }
-    if (cells.empty()) continue;
-    state.cells = PackedCells{cells};
-    ++state.changes;
-    arena.clear();
-  }
-  barriers_ = std::move(barriers);
-}
-
-void BorderKeeper::Units::lay_out(const CellTree::Leaf& leaf, const map::Barriers* barriers, Cell& cell,
-                                  Arena& arena) const {
-  const std::span entries = std::span{leaf_entries_}.subspan(leaf.first_entry, cell.boundary[kEntries]);
-  const LeafForks turns{map_, barriers, leaf.junctions, entries};
-  turns.count_into(cell);
-  auto* const places = arena.take<uint16_t>(place_count(cell));
-  auto* const forks = arena.take<Fork>(cell.fork_count);
-  turns.write(forks, std::ranges::copy(cell.exit_vertices(), places).out);
-  cell.places = places;
-  cell.forks = forks;
 }
 
 SpeedSource BorderKeeper::Units::speeds_of(const Unit& unit) const {
   const IdRange<SegmentId> own = top_of(unit).segments;
   const size_t first = own.first.value - root().segments.first.value;
-  return {map_, speeds_.subspan(first, own.size()), waits_.empty() ? waits_ : waits_.subspan(first, own.size())};
+  return {map(), speeds_.subspan(first, own.size()), waits_.empty() ? waits_ : waits_.subspan(first, own.size())};
 }
 
 // A closed segment's weight differs by whether the region has barriers at all.
 uint64_t BorderKeeper::Units::hash_speeds(const Unit& unit) const {
   const SpeedSource own = speeds_of(unit);
   const bool has_stuck =
-      barriers_ && std::memchr(own.speeds.data(), map::Speed::closed().code, own.speeds.size()) != nullptr;
+      layout_.barriers() && std::memchr(own.speeds.data(), map::Speed::closed().code, own.speeds.size()) != nullptr;
   return hash_of(own.hash({0, top_of(unit).segments.size()}),
-                 2 * states_[number_of(unit)].changes + (has_stuck ? 1 : 0));
+                 layout_.tree().units[number_of(unit)].barriers + (has_stuck ? 1 : 0));
 }
 
 std::pair<CellCosts, kernels::Costs> BorderKeeper::Units::fill(const Unit& unit, Arena& arena) const {
-  const Cell& top = states_[number_of(unit)].cells.unpack(arena).front();
+  // Its words are its own weights and then its matrices.
+  const std::span cells{arena.take<Cell>(unit.cells.size), unit.cells.size};
+  std::uninitialized_copy_n(&layout_.tree().cells[unit.cells.first], cells.size(), cells.begin());
+  const Cell& top = cells.front();
+  for (Cell& cell : cells) {
+    cell.first_word += static_cast<int32_t>(weight_words(unit));
+    cell.first_weight = cell.segments.first.value - top.segments.first.value;
+    cell.is_large = cell.has_floors = false;
+  }
   auto* const words = arena.take<uint32_t>(weight_words(unit) + unit.first_through);
-  return {{&top, words}, Customizer{words, top.segments.first, barriers_.get(), speeds_of(unit)}.fill(top, arena)};
+  return {{&top, words},
+          Customizer{words, top.segments.first, layout_.barriers().get(), speeds_of(unit)}.fill(top, arena)};
 }
 
 CellTable BorderKeeper::Units::join_children(const Unit& unit, Arena& arena) const {

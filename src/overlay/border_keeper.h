@@ -8,7 +8,7 @@
 namespace kestrel::overlay {
 
 // Gives border_costs() for one set of a region's speeds after another, to a node that answers no queries. It holds only
-// packed cells and each unit's entry-to-exit times, and makes a unit's matrices again whenever it needs them. The work
+// the layout and each unit's entry-to-exit times, and makes a unit's matrices again whenever it needs them. The work
 // runs in the caller's TBB arena. Keeps the map open. Use it from one thread at a time.
 class BorderKeeper {
  public:

@@ -2,9 +2,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/side_by_side.h"
 #include "overlay/cells/customizer.h"
 #include "overlay/costs_parts.h"
-#include "overlay/side_by_side.h"
 
 namespace kestrel::overlay {
 namespace {

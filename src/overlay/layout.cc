@@ -1,7 +1,7 @@
 #include "overlay/layout.h"
 
+#include "base/side_by_side.h"
 #include "overlay/cells/cell_tree.h"
-#include "overlay/side_by_side.h"
 
 namespace kestrel::overlay {
 

@@ -6,10 +6,14 @@
 #include <memory>
 
 #include "map/barriers.h"
+#include "map/layouts.h"
 
 namespace kestrel::overlay {
 
 struct CellTree;
+
+// For leaves of RegionLayout::kLeafSegments.
+extern const map::LayoutRecipe kCellsRecipe;
 
 // One region's cells. Immutable, and safe to share between threads. Keeps the map open.
 class RegionLayout {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "map/map_file.h"
+#include "prepare/build_layouts.h"
 #include "prepare/build_region_grid.h"
 #include "prepare/build_regions.h"
 #include "prepare/build_tiles.h"
@@ -89,36 +90,42 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
   options.progress("indexing", 0);
   const SpatialIndex index = index_roads(network, regions.regions);
 
-  options.progress("writing", 0);
   const PackedNames names = pack(network.names);
   std::string schedules;
   for (const std::string& schedule : network.schedules) schedules += schedule + '\0';
   const std::string time_zones = fmt::to_string(fmt::join(network.time_zones, ","));
-  map::write_map_file({.junctions = {network.junctions},
-                       .first_out = first_out,
-                       .segments = {network.segments},
-                       .first_turn = network.first_turn,
-                       .turns = network.turns,
-                       .roads = {network.roads},
-                       .points = network.points,
-                       .point_nodes = network.point_nodes,
-                       .first_name_byte = names.first_byte,
-                       .name_bytes = names.bytes,
-                       .cells = {cells.cells},
-                       .regions = {regions.regions},
-                       .borders = regions.borders,
-                       .region_grid = index.region_grid,
-                       .tiles = index.tiles.view(),
-                       .timed_rules = network.timed_rules,
-                       .schedules = schedules,
-                       .clock_changes = network.clock_changes,
-                       .time_zones = time_zones,
-                       .locales = {network.locales},
-                       .junction_locales = network.junction_locales,
-                       .holidays = network.holidays,
-                       .profiles = index.ends,
-                       .booths = network.booths},
-                      file, options.check);
+  map::Map::Arrays arrays{.junctions = {network.junctions},
+                          .first_out = first_out,
+                          .segments = {network.segments},
+                          .first_turn = network.first_turn,
+                          .turns = network.turns,
+                          .roads = {network.roads},
+                          .points = network.points,
+                          .point_nodes = network.point_nodes,
+                          .first_name_byte = names.first_byte,
+                          .name_bytes = names.bytes,
+                          .cells = {cells.cells},
+                          .regions = {regions.regions},
+                          .borders = regions.borders,
+                          .region_grid = index.region_grid,
+                          .tiles = index.tiles.view(),
+                          .timed_rules = network.timed_rules,
+                          .schedules = schedules,
+                          .clock_changes = network.clock_changes,
+                          .time_zones = time_zones,
+                          .locales = {network.locales},
+                          .junction_locales = network.junction_locales,
+                          .holidays = network.holidays,
+                          .profiles = index.ends,
+                          .booths = network.booths};
+  BuiltLayouts layouts;
+  if (!options.layouts.empty())
+    layouts = build_layouts(map::Map::open(map::MapFile{.arrays = arrays, .version = map::kMapVersion}), options);
+  arrays.layouts = layouts.arrays;
+  arrays.layout_bytes = layouts.bytes;
+
+  options.progress("writing", 0);
+  map::write_map_file(arrays, file, options.check);
   options.progress("writing", 1);
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "map/layouts.h"
 #include "map/road_network.h"
 
 namespace kestrel::prepare {
@@ -18,6 +19,8 @@ struct BuildOptions {
   uint32_t region_segments = 6'000'000;
   // No leaf cell has more junctions.
   uint32_t leaf_junctions = 16;
+  // The layouts to store.
+  std::vector<map::LayoutRecipe> layouts;
   Progress progress = [](std::string_view, double) {};
   // Given the finished file before it is put in place, and may throw to refuse it.
   std::function<void(const std::filesystem::path&)> check = [](const std::filesystem::path&) {};

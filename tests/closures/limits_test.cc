@@ -32,7 +32,11 @@ TEST(Limits, ABannedTurnNeverMakesALayoutLarger) {
     return from.has(map::Segment::kReversed) ? std::array{70'000U, 130'000U, 70'000U}[turns++ % 3] : 0U;
   });
   const auto bytes_with = [&](const std::vector<map::TurnKey>& banned) {
-    return overlay::RegionLayout{map, RegionId{0}, std::make_shared<map::Barriers>(banned)}.bytes();
+    const overlay::RegionLayout layout{map, RegionId{0}, std::make_shared<map::Barriers>(banned)};
+    size_t bytes = 0;
+    for (const overlay::Cell& cell : std::span{layout.tree().cells.get(), layout.tree().cell_count})
+      bytes += cell.fork_count * sizeof(overlay::Fork) + cell.swept_forks * sizeof(uint16_t);
+    return bytes;
   };
   for (const SegmentId from : map.segments()) {
     for (const map::Turn& turn : map.turns(from)) EXPECT_LE(bytes_with({{turn.to, from}}), bytes_with({}));

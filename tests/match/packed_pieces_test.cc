@@ -41,7 +41,7 @@ TEST(PackedPieces, OnlyTheirShapesAreRoundedAndByCentimetres) {
   while (pieces.size() < 300 * PackedPieces::kGroupPieces) pieces.push_back(any_piece(pieces.size(), random));
   const std::span<const Piece> all{pieces};
   const size_t split = 100 * PackedPieces::kGroupPieces;
-  const PackedPieces packed{std::array{all.first(split), all.first(0), all.subspan(split)}};
+  const PackedPieces packed{PackedPieces::pack(std::array{all.first(split), all.first(0), all.subspan(split)})};
   ASSERT_EQ(packed.size(), pieces.size());
   size_t rounded = 0;
   for (size_t number = 0; number < pieces.size(); ++number) {

@@ -5,9 +5,9 @@
 #include <tbb/parallel_for_each.h>
 #include <tbb/task_arena.h>
 
+#include "base/side_by_side.h"
 #include "map/paging/index.h"
 #include "map/paging/pager.h"
-#include "overlay/side_by_side.h"
 #include "support/maps.h"
 
 namespace kestrel::query {
@@ -46,7 +46,7 @@ TEST(SideBySide, AThrowCutsNoOtherTasksLoopShort) {
     if (task == 0) fail(Code::kOutOfRange, "too large");
     tbb::parallel_for(0, 1000, [&](int /*step*/) { ++done; });
   };
-  EXPECT_THROW(tbb::task_arena{2}.execute([&] { overlay::side_by_side(2, work); }), Failure);
+  EXPECT_THROW(tbb::task_arena{2}.execute([&] { side_by_side(2, work); }), Failure);
   EXPECT_EQ(done, 1000);
 }
 

@@ -6,33 +6,44 @@
 #include "map/paging/impatience.h"
 
 namespace kestrel::map {
+namespace {
 
-std::span<const SegmentId> Predecessors::of(SegmentId id) {
-  const RegionId region = map_.region_of(id);
-  Index& index = indexes_[region];
-  if (index.first.empty()) index = index_of(region);
-  const size_t at = map_.region(region).segments.index_of(id);
-  return std::span{index.from}.subspan(index.first[at], index.first[at + 1] - index.first[at]);
-}
-
-Predecessors::Index Predecessors::index_of(RegionId region) const {
-  const IdRange<SegmentId> segments = map_.region(region).segments;
+Layout index_predecessors(const Map& map, RegionId region) {
+  const IdRange<SegmentId> segments = map.region(region).segments;
   const auto for_each_turn = [&](auto visit) {
     const auto visit_from = [&](SegmentId from) {
-      await_roads(map_, from);
-      for (const Turn& turn : map_.turns(from)) {
+      await_roads(map, from);
+      for (const Turn& turn : map.turns(from)) {
         if (segments.contains(turn.to)) visit(from, segments.index_of(turn.to));
       }
     };
     for (const SegmentId id : segments) visit_from(id);
-    for (const SegmentId id : map_.entries(region)) visit_from(id);
+    for (const SegmentId id : map.entries(region)) visit_from(id);
   };
-  Index index{.first = std::vector<uint32_t>(segments.size() + 1)};
-  for_each_turn([&](SegmentId, size_t to) { ++index.first[to]; });
-  std::partial_sum(index.first.begin(), index.first.end(), index.first.begin());
-  index.from.resize(index.first.back());
-  for_each_turn([&](SegmentId from, size_t to) { index.from[--index.first[to]] = from; });
-  return index;
+  std::vector<uint32_t> first(segments.size() + 1);
+  for_each_turn([&](SegmentId, size_t to) { ++first[to]; });
+  std::partial_sum(first.begin(), first.end(), first.begin());
+  std::vector<SegmentId> before(first.back());
+  for_each_turn([&](SegmentId from, size_t to) { before[--first[to]] = from; });
+  return make_layout(std::move(first), std::move(before));
+}
+
+}  // namespace
+
+constinit const LayoutRecipe kPredecessorsRecipe{LayoutKind::kPredecessors, 1, index_predecessors};
+
+std::span<const SegmentId> Predecessors::of(SegmentId id) {
+  const RegionId region = map_.region_of(id);
+  Index& index = indexes_[region];
+  if (index.first.empty()) {
+    unpack_layout(kPredecessorsRecipe.of(map_, region), index.first, index.from);
+    index.is_in_file = !kPredecessorsRecipe.stored(map_, region).empty();
+  }
+  const std::span ends = index.first.subspan(map_.region(region).segments.index_of(id), 2);
+  if (index.is_in_file) await_bytes(map_, std::as_bytes(ends));
+  const std::span before = index.from.subspan(ends[0], ends[1] - ends[0]);
+  if (index.is_in_file) await_bytes(map_, std::as_bytes(before));
+  return before;
 }
 
 std::vector<RegionId> regions_near(const Map& map, RegionId region) {

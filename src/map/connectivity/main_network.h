@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "map/map.h"
+#include "map/layouts.h"
 
 namespace kestrel::map {
 
@@ -12,7 +12,10 @@ namespace kestrel::map {
 // a town beyond a closed bridge. Trips within it go on.
 constexpr uint32_t kOwnNetworkSegments = 1000;
 
-// The map's turns backwards. It indexes a region when first asked about it, and borrows the map.
+extern const LayoutRecipe kPredecessorsRecipe;
+
+// The map's turns backwards. Unless the file has their index, it makes a region's when first asked about it. Borrows
+// the map.
 class Predecessors {
  public:
   explicit Predecessors(const Map& map) : map_(map), indexes_(map.regions().size()) {}
@@ -21,10 +24,10 @@ class Predecessors {
 
  private:
   struct Index {
-    std::vector<uint32_t> first;
-    std::vector<SegmentId> from;
+    SharedArray<uint32_t> first;
+    SharedArray<SegmentId> from;
+    bool is_in_file = false;
   };
-  Index index_of(RegionId region) const;
 
   const Map& map_;
   IdVector<RegionId, Index> indexes_;

@@ -91,8 +91,9 @@ class IndexBuilder {
 
   void sort_sections() {
     const Map::Arrays& arrays = map_.arrays();
-    const std::set<const void*> found_by_content{arrays.turns.data(), arrays.points.data(), arrays.point_nodes.data(),
-                                                 arrays.cells.data(), arrays.tiles.words.data()};
+    const std::set<const void*> found_by_content{arrays.turns.data(),       arrays.points.data(),
+                                                 arrays.point_nodes.data(), arrays.cells.data(),
+                                                 arrays.tiles.words.data(), arrays.layout_bytes.data()};
     PageList common{file_, index_, *index_.mutable_common_pages()};
     common.add(file_.front());
     for (const Records& section : sections_in(file_)) {
@@ -100,7 +101,9 @@ class IndexBuilder {
         return section.size() == ids.size() || section.size() == ids.size() + 1;
       };
       if (found_by_content.contains(section.bytes.data())) continue;
-      if (has_one_for_each(map_.segments())) {
+      if (section.bytes.data() == static_cast<const void*>(arrays.layouts.data())) {
+        common.add_all(section.bytes);
+      } else if (has_one_for_each(map_.segments())) {
         by_segment_.push_back(section);
       } else if (has_one_for_each(map_.junctions())) {
         by_junction_.push_back(section);

@@ -56,8 +56,9 @@ Pager::Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile:
 Pager::~Pager() = default;
 
 Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source,
-                const std::filesystem::path& name) {
+                const std::filesystem::path& name, std::set<LayoutKind> unused) {
   const std::shared_ptr<Pager> pager{new Pager{std::move(index), std::move(store), std::move(source)}};
+  pager->unused_layouts_ = std::move(unused);
   pager->file_.hold(pager->common_pages());
   pager->wait_for(pager->common_pages(), kPatienceToOpen, [] { return true; });
   const MapFile file = view_map_file(pager, pager->file_.bytes(), name);
@@ -68,7 +69,14 @@ Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFi
   return map;
 }
 
+void Pager::for_each_page_of(std::span<const char> bytes, const auto& visit) const {
+  const size_t start = bytes.data() - file_.bytes().data(), each = index_->page_bytes();
+  for (size_t page = start / each; page * each < start + bytes.size(); ++page) visit(page);
+}
+
 void Pager::note_regions_of_pages(const Map& map) {
+  for (const StoredArray& array : map.arrays().layouts)
+    for_each_page_of(map.bytes_of(array), [&](size_t page) { page_regions_[page] = array.region.value + 1; });
   for (int patch = 0; patch < index_->patches_size(); ++patch) {
     const RegionId region = map.region_of(SegmentId{patch * index_->patch_segments()});
     for (const uint32_t page : index_->patches(patch).pages()) page_regions_[page] = region.value + 1;
@@ -209,6 +217,10 @@ std::vector<bool> Pager::pages_of(const Map& map, const std::set<RegionId>& regi
     }
   }
   std::vector<bool> pages = common_pages();
+  for (const StoredArray& array : map.arrays().layouts) {
+    if (regions.contains(array.region) && !unused_layouts_.contains(array.kind))
+      for_each_page_of(map.bytes_of(array), [&](size_t page) { pages[page] = true; });
+  }
   for (int patch = 0; patch < index_->patches_size(); ++patch) {
     if (!patches[patch]) continue;
     for (const uint32_t page : index_->patches(patch).pages()) pages[page] = true;

@@ -21,9 +21,10 @@ class Index;
 // Every method may be called from any thread.
 class Pager {
  public:
-  // Gets the parts that every node needs, or throws a Failure. `name` is for messages.
+  // Gets the parts that every node needs, or throws a Failure. `name` is for messages. A region that is held comes with
+  // its layouts, except for the `unused` kinds.
   static Map open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source,
-                  const std::filesystem::path& name);
+                  const std::filesystem::path& name, std::set<LayoutKind> unused = {});
   ~Pager();
 
   // What is done at a place: a pin is placed within the default radius or any other, or barriers move it.
@@ -75,6 +76,7 @@ class Pager {
   void for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns, IdRange<SegmentId> among,
                            const auto& visit) const;
   std::vector<bool> pages_of(const Map& map, const std::set<RegionId>& regions) const;
+  void for_each_page_of(std::span<const char> bytes, const auto& visit) const;
   std::vector<bool> common_pages() const;
   void wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const;
 
@@ -92,6 +94,7 @@ class Pager {
   std::atomic<bool> has_all_{false};
   std::mutex mutex_;
   std::set<RegionId> held_;
+  std::set<LayoutKind> unused_layouts_;
   PagedFile file_;
 };
 

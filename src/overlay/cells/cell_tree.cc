@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "overlay/cells/leaf_forks.h"
+#include "overlay/layout.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -41,14 +42,27 @@ std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) 
   return links;
 }
 
-// Builds a tree bottom-up: each cell's boundaries follow from its children's.
+// A layout holds no pointers, so each of its cells has one of these.
+struct CellStart {
+  uint32_t place = 0;
+  uint32_t fork = 0;
+};
+
+static_assert(std::has_unique_object_representations_v<Cell> && std::has_unique_object_representations_v<Unit>);
+
+size_t room_of_snapshot(size_t own_bytes, std::span<const Unit> units) {
+  size_t bytes = Heap::room_for(own_bytes);
+  for (const Unit& unit : units) bytes += Heap::room_for(unit.words * sizeof(uint32_t));
+  return bytes;
+}
+
+// Builds a tree's layout bottom-up: each cell's boundaries follow from its children's.
 class TreeBuilder {
  public:
-  TreeBuilder(const map::Map& map, RegionId region, std::shared_ptr<const map::Barriers> barriers,
-              uint32_t leaf_segments)
-      : map_(map), region_(region), barriers_(std::move(barriers)), leaf_segments_(leaf_segments) {}
+  TreeBuilder(const map::Map& map, RegionId region, uint32_t leaf_segments)
+      : map_(map), region_(region), leaf_segments_(leaf_segments) {}
 
-  std::shared_ptr<const CellTree> build() {
+  map::Layout build() {
     const CellId root = region_.valid() ? map_.region(region_).cell : CellId{0};
     if (region_.valid()) {
       list_leaf_entries(root);
@@ -217,50 +231,41 @@ class TreeBuilder {
   }
 
   LeafForks forks_of(const Draft& leaf) const {
-    return {map_, barriers_.get(), leaf.junctions,
-            std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
+    return {map_, nullptr, leaf.junctions, std::span{leaf_entry_ids_}.subspan(leaf.entries.first, leaf.entries.size)};
   }
 
-  std::shared_ptr<const CellTree> finish() const {
-    // Kernels read whole vectors, so the places end in spare room.
-    auto tree = std::make_shared<CellTree>(CellTree{
-        .cells = allocate_pages<Cell>(drafts_.size()),
-        .cell_count = drafts_.size(),
-        .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
-        .forks = allocate_pages<Fork>(fork_count_ + kLineWords),
-        .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
-        .units = units_,
-        .barriers = barriers_,
-        .leaf_entries = leaf_entry_ids_,
-    });
-    std::ranges::copy(places_, tree->places.get());
+  map::Layout finish() {
+    const size_t weights = region_.valid() ? whole_lines(drafts_.front().cell.segments.size()) : 0;
+    checked<int32_t>(
+        room_of_snapshot(weights * sizeof(uint32_t) + drafts_.size() * sizeof(Cell), units_) / sizeof(uint32_t),
+        "times in one region", drafts_.front().junctions);
+    // Kernels read whole vectors, so places and forks end in spare room.
+    HugeVector<uint16_t> places(places_.size() + kLineWords);
+    HugeVector<Fork> forks(fork_count_ + kLineWords);
+    std::ranges::copy(places_, places.begin());
     tbb::parallel_for(size_t{0}, drafts_.size(), [&](size_t index) {
       const Draft& draft = drafts_[index];
-      Cell& cell = tree->cells[index] = draft.cell;
-      Fork* const forks = tree->forks.get() + draft.first_fork;
-      uint16_t* const places = tree->places.get() + draft.first_place;
-      cell.forks = forks;
-      cell.places = places;
-      if (cell.kind == Cell::kLeaf) forks_of(draft).write(forks, places + cell.boundary[kExits]);
+      if (draft.cell.kind != Cell::kLeaf) return;
+      forks_of(draft).write(&forks[draft.first_fork], &places[draft.first_place + draft.cell.boundary[kExits]]);
     });
-    tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
-    for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
-    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region", drafts_.front().junctions);
-    tree->heaps = std::make_shared<HeapSource>(tree->snapshot_bytes);
-    if (!region_.valid()) return tree;
-    tree->hash_barriers();
-    tree->leaves.reserve(drafts_.size() / 2 + 1);
-    for (uint32_t index = 0; index < drafts_.size(); ++index) {
-      const Draft& draft = drafts_[index];
-      if (draft.cell.kind == Cell::kLeaf) tree->leaves.push_back({index, draft.junctions, draft.entries.first});
+    HugeVector<Cell> cells;
+    std::vector<CellStart> starts;
+    std::vector<CellTree::Leaf> leaves;
+    cells.reserve(drafts_.size());
+    leaves.reserve(drafts_.size() / 2 + 1);
+    for (const Draft& draft : drafts_) {
+      if (draft.cell.kind == Cell::kLeaf)
+        leaves.push_back({static_cast<uint32_t>(cells.size()), draft.junctions, draft.entries.first});
+      cells.push_back(draft.cell);
+      starts.push_back({static_cast<uint32_t>(draft.first_place), static_cast<uint32_t>(draft.first_fork)});
     }
-    tree->bytes += std::span{tree->leaves}.size_bytes() + std::span{tree->leaf_entries}.size_bytes();
-    return tree;
+    leaf_entry_ids_.shrink_to_fit();
+    return map::make_layout(std::move(cells), std::move(starts), std::move(units_), std::move(places), std::move(forks),
+                            std::move(leaves), std::move(leaf_entry_ids_));
   }
 
   const map::Map& map_;
   RegionId region_;
-  std::shared_ptr<const map::Barriers> barriers_;
   uint32_t leaf_segments_;
   std::unordered_map<CellId, RegionId> region_at_;
   // The entries of all leaves, leaf by leaf.
@@ -275,16 +280,48 @@ class TreeBuilder {
   size_t words_ = 0;
 };
 
+// Only the cells and units are copied, which are an eighth of the bytes.
+std::shared_ptr<const CellTree> tree_from(const map::Layout& layout) {
+  const auto tree = std::make_shared<CellTree>();
+  map::SharedArray<Cell> cells;
+  map::SharedArray<CellStart> starts;
+  map::SharedArray<Unit> units;
+  map::unpack_layout(layout, cells, starts, units, tree->places, tree->forks, tree->leaves, tree->leaf_entries);
+  tree->cells = allocate_pages<Cell>(cells.size());
+  tree->cell_count = cells.size();
+  for (size_t index = 0; index < cells.size(); ++index) {
+    Cell& cell = *std::construct_at(&tree->cells[index], cells[index]);
+    cell.places = tree->places.data() + starts[index].place;
+    cell.forks = tree->forks.data() + starts[index].fork;
+  }
+  tree->units.assign(units.begin(), units.end());
+  tree->bytes = cells.size_bytes() + tree->places.size_bytes() + tree->forks.size_bytes() + tree->leaves.size_bytes() +
+                tree->leaf_entries.size_bytes();
+  tree->snapshot_bytes = room_of_snapshot(tree->own_bytes(), units);
+  tree->heaps = std::make_shared<HeapSource>(tree->snapshot_bytes);
+  if (!tree->leaves.empty()) tree->hash_barriers();
+  return tree;
+}
+
+map::Layout lay_out_cells(const map::Map& map, RegionId region) {
+  return TreeBuilder{map, region, RegionLayout::kLeafSegments}.build();
+}
+
 }  // namespace
+
+constinit const map::LayoutRecipe kCellsRecipe{map::LayoutKind::kCells, 1, lay_out_cells};
 
 std::shared_ptr<const CellTree> CellTree::of_region(const map::Map& map, RegionId region,
                                                     std::shared_ptr<const map::Barriers> barriers,
                                                     uint32_t leaf_segments) {
-  return TreeBuilder{map, region, std::move(barriers), leaf_segments}.build();
+  std::shared_ptr<const CellTree> open =
+      tree_from(leaf_segments == RegionLayout::kLeafSegments ? kCellsRecipe.of(map, region)
+                                                             : TreeBuilder{map, region, leaf_segments}.build());
+  return barriers ? with_barriers(map, open, std::move(barriers)) : open;
 }
 
 std::shared_ptr<const CellTree> CellTree::above_regions(const map::Map& map) {
-  return TreeBuilder{map, RegionId{}, nullptr, 0}.build();
+  return tree_from(TreeBuilder{map, RegionId{}, 0}.build());
 }
 
 // A closed segment is stuck, and its weight differs by whether its region has barriers at all.

@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "map/map.h"
+#include "map/layouts.h"
 #include "overlay/cells/heap.h"
 #include "overlay/cells/pages.h"
 #include "overlay/costs.h"
@@ -114,6 +114,7 @@ struct alignas(kCacheLine) Cell {
   bool is_large = false;
   // Whether they are so large that a climb should first see which rows it needs. Such a cell is large too.
   bool has_floors = false;
+  uint8_t spare = 0;
 };
 static_assert(sizeof(Cell) == kCacheLine);
 
@@ -211,6 +212,7 @@ struct Unit {
   // Its cells' matrices come first, and then the entry-to-exit times.
   uint32_t first_through = 0;
   uint32_t words = 0;
+  uint32_t spare = 0;
   // Of one with no units: a hash of what barriers do to it.
   uint64_t barriers = 0;
 };
@@ -263,19 +265,19 @@ struct CellTree {
 
   Pages<Cell> cells;
   size_t cell_count = 0;
-  Pages<uint16_t> places;
-  Pages<Fork> forks;
+  map::SharedArray<uint16_t> places;
+  map::SharedArray<Fork> forks;
   size_t bytes = 0;
   std::vector<Unit> units;
   // Of a snapshot that shares nothing.
   size_t snapshot_bytes = 0;
   std::shared_ptr<HeapSource> heaps;
   std::shared_ptr<const map::Barriers> barriers;
-  // The tree that was built whole, and holds the places and forks that are as they were. Null if it is this one.
+  // The tree with no barriers, which holds the places and forks that are as they were. Null if it is this one.
   std::shared_ptr<const CellTree> base;
   // Only of such a tree.
-  std::vector<Leaf> leaves;
-  std::vector<SegmentId> leaf_entries;
+  map::SharedArray<Leaf> leaves;
+  map::SharedArray<SegmentId> leaf_entries;
 };
 
 // A unit's entry-to-exit times, with a row for each entry.

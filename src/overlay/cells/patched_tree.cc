@@ -35,8 +35,8 @@ std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map,
   size_t places = 0, forks = 0;
   for (const Leaf& leaf : base->leaves) {
     Cell& cell = tree->cells[leaf.cell];
-    if (TurnChanges{tree->barriers.get(), cell.segments} == TurnChanges{base->barriers.get(), cell.segments}) continue;
-    const std::span entries = std::span{base->leaf_entries}.subspan(leaf.first_entry, cell.boundary[kEntries]);
+    if (TurnChanges{tree->barriers.get(), cell.segments} == TurnChanges{nullptr, cell.segments}) continue;
+    const std::span entries = base->leaf_entries.subspan(leaf.first_entry, cell.boundary[kEntries]);
     const LeafForks own{map, tree->barriers.get(), leaf.junctions, entries};
     own.count_into(cell);
     patches.push_back({leaf.cell, own, places, forks});
@@ -45,18 +45,20 @@ std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map,
   }
 
   // Kernels read whole vectors, so the places end in spare room.
-  tree->places = allocate_pages<uint16_t>(places + kLineWords);
-  tree->forks = allocate_pages<Fork>(forks + kLineWords);
+  HugeVector<uint16_t> new_places(places + kLineWords);
+  HugeVector<Fork> new_forks(forks + kLineWords);
   tree->bytes = base->bytes + tree->cell_count * sizeof(Cell) + places * sizeof(uint16_t) + forks * sizeof(Fork);
   tbb::parallel_for(size_t{0}, patches.size(), [&](size_t index) {
     const Patch& patch = patches[index];
     Cell& cell = tree->cells[patch.cell];
-    uint16_t* const own_places = tree->places.get() + patch.first_place;
-    Fork* const own_forks = tree->forks.get() + patch.first_fork;
+    uint16_t* const own_places = new_places.data() + patch.first_place;
+    Fork* const own_forks = new_forks.data() + patch.first_fork;
     patch.forks.write(own_forks, std::ranges::copy(cell.exit_vertices(), own_places).out);
     cell.places = own_places;
     cell.forks = own_forks;
   });
+  tree->places = map::SharedArray{std::move(new_places)};
+  tree->forks = map::SharedArray{std::move(new_forks)};
   return tree;
 }
 

@@ -21,7 +21,7 @@ class Layouts {
   // wait for as long as it takes.
   void load_roads(const map::Map& map, const std::vector<RegionId>& regions) const;
 
-  // These build what is not there yet, which takes up to seconds. They may throw: see overlay/side_by_side.h.
+  // These build what is not there yet, which takes up to seconds. They may throw: see base/side_by_side.h.
   std::shared_ptr<const overlay::TopLayout> top(const map::Map& map);
   std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id);
   // The same for a layout with exactly these barriers, which takes the place of the region's other one.

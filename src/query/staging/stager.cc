@@ -7,8 +7,8 @@
 
 #include "base/memory.h"
 #include "base/priority.h"
+#include "base/side_by_side.h"
 #include "base/timers.h"
-#include "overlay/side_by_side.h"
 #include "query/staging/yielding_arena.h"
 
 namespace kestrel::query {
@@ -143,7 +143,7 @@ Result<> Stager::prepare_layouts(Holdings holdings) {
     if (!map) return error_of(map);
     layouts_.top(*map);
     layouts_.load_roads(*map, regions);
-    overlay::side_by_side(regions.size(), [&](size_t at) { layouts_.region(*map, regions[at]); });
+    side_by_side(regions.size(), [&](size_t at) { layouts_.region(*map, regions[at]); });
     wake();
   }
   return {};
@@ -218,8 +218,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   next.speeds.resize(map->regions().size());
   if (last == nullptr) layouts_.load_roads(*map, regions);
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
-  overlay::side_by_side(regions.size(),
-                        [&](size_t at) { costs[regions[at]] = region_costs(*map, next, regions[at], last); });
+  side_by_side(regions.size(), [&](size_t at) { costs[regions[at]] = region_costs(*map, next, regions[at], last); });
   for (const auto& region : costs) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);

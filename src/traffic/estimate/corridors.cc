@@ -115,26 +115,44 @@ void list_side_roads(const map::Map& map, const WatchedSegments& segments, Segme
 
 }  // namespace
 
-Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, region) {
-  Links links = chained(map, segments_);
-  measure_all(links);
-  for (uint32_t index = 0; index < links.size(); ++index) {
-    if (map.segment(segments_[index]).has(map::Segment::kSignal)) note_lights(index, links);
-  }
-  links_.reserve(links.size());
-  Wide wide;
-  for (uint32_t index = 0; index < links.size(); ++index) {
-    wide.link = links[index];
-    list_side_roads(map, segments_, segments_[index], wide.link.next[kAhead], wide.side_roads);
-    wide.link.has_side_roads = !wide.side_roads.empty();
-    const std::optional<Packed> narrow = packed(index, wide, map.segment(segments_[index]).length_cm);
-    links_.push_back(narrow.value_or(Packed{.corridor = static_cast<uint32_t>(wide_.size()), .is_wide = 1}));
-    if (!narrow) wide_.push_back(wide);
-  }
+constinit const map::LayoutRecipe kCorridorsRecipe{map::LayoutKind::kCorridors, 1, Corridors::lay_out};
+
+Corridors::Corridors(const map::Map& map, RegionId region)
+    : Corridors(map.region(region).segments, kCorridorsRecipe.of(map, region)) {}
+
+Corridors::Corridors(IdRange<SegmentId> own, const map::Layout& layout)
+    : segments_(own, layout.back().as<SegmentId>()) {
+  map::unpack_layout({layout.begin(), layout.end() - 1}, links_, wide_, side_roads_);
 }
 
-std::optional<Corridors::Packed> Corridors::packed(uint32_t index, const Wide& wide, uint32_t length_cm) {
-  const auto& [link, side_roads] = wide;
+map::Layout Corridors::lay_out(const map::Map& map, RegionId region) {
+  const WatchedSegments segments{map, region};
+  Links links = chained(map, segments);
+  measure_all(links);
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    if (map.segment(segments[index]).has(map::Segment::kSignal)) note_lights(index, links);
+  }
+  HugeVector<Packed> all;
+  std::vector<Wide> wide;
+  std::vector<uint32_t> side_roads, of_wide;
+  all.reserve(links.size());
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    Link& link = links[index];
+    list_side_roads(map, segments, segments[index], link.next[kAhead], side_roads);
+    link.has_side_roads = !side_roads.empty();
+    const std::optional<Packed> narrow = packed(index, link, side_roads, map.segment(segments[index]).length_cm);
+    all.push_back(narrow.value_or(Packed{.corridor = static_cast<uint32_t>(wide.size()), .is_wide = 1}));
+    if (narrow) continue;
+    wide.push_back({link, static_cast<uint32_t>(of_wide.size()), static_cast<uint32_t>(side_roads.size())});
+    of_wide.insert(of_wide.end(), side_roads.begin(), side_roads.end());
+  }
+  map::Layout layout = map::make_layout(std::move(all), std::move(wide), std::move(of_wide));
+  layout.push_back(segments.rim().as<char>());
+  return layout;
+}
+
+std::optional<Corridors::Packed> Corridors::packed(uint32_t index, const Link& link,
+                                                   std::span<const uint32_t> side_roads, uint32_t length_cm) {
   const auto [ahead, behind] = link.next;
   const uint32_t first_out = std::min(ahead, side_roads.empty() ? kEnd : side_roads.front());
   const auto step_to = [index](uint32_t other) { return other == kEnd ? 0 : int64_t{other} - index; };

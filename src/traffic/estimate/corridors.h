@@ -14,6 +14,8 @@
 
 namespace kestrel::traffic {
 
+extern const map::LayoutRecipe kCorridorsRecipe;
+
 // Chains a region's watched segments into the roads that a driver would call one: a jam runs along these.
 // Only originals are chained. A ring is cut somewhere.
 class Corridors {
@@ -22,6 +24,7 @@ class Corridors {
   enum Way : uint8_t { kAhead, kBehind };
 
   Corridors(const map::Map& map, RegionId region);
+  static map::Layout lay_out(const map::Map& map, RegionId region);
 
   const WatchedSegments& segments() const { return segments_; }
 
@@ -39,6 +42,7 @@ class Corridors {
     bool has_side_roads = false;
     Halts halts = kAtKerb;
     bool has_lights = false;
+    uint8_t spare = 0;
   };
 
   Link operator[](uint32_t index) const {
@@ -68,7 +72,8 @@ class Corridors {
   void for_each_side_road(uint32_t index, auto take) const {
     const Packed& link = links_[index];
     if (link.is_wide) {
-      std::ranges::for_each(wide_[link.corridor].side_roads, take);
+      const Wide& wide = wide_[link.corridor];
+      std::ranges::for_each(side_roads_.subspan(wide.first_side_road, wide.side_roads), take);
     } else {
       for_each_bit(link.side_roads, [&](uint32_t number) { take(index + link.first_out + number); });
     }
@@ -101,14 +106,19 @@ class Corridors {
   static_assert(sizeof(Packed) == 16);
   struct Wide {
     Link link;
-    std::vector<uint32_t> side_roads;
+    // A part of `side_roads_`.
+    uint32_t first_side_road = 0;
+    uint32_t side_roads = 0;
   };
 
-  static std::optional<Packed> packed(uint32_t index, const Wide& wide, uint32_t length_cm);
+  Corridors(IdRange<SegmentId> own, const map::Layout& layout);
+  static std::optional<Packed> packed(uint32_t index, const Link& link, std::span<const uint32_t> side_roads,
+                                      uint32_t length_cm);
 
   WatchedSegments segments_;
-  HugeVector<Packed> links_;
-  std::vector<Wide> wide_;
+  map::SharedArray<Packed> links_;
+  map::SharedArray<Wide> wide_;
+  map::SharedArray<uint32_t> side_roads_;
 };
 
 }  // namespace kestrel::traffic

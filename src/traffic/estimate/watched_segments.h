@@ -13,11 +13,15 @@ namespace kestrel::traffic {
 class WatchedSegments {
  public:
   WatchedSegments(const map::Map& map, RegionId region) : own_(map.region(region).segments) {
+    std::vector<SegmentId> rim;
     for (const JunctionId junction : match::rim_of(map, region)) {
-      for (const SegmentId id : map.leaving(junction)) rim_.push_back(id);
+      for (const SegmentId id : map.leaving(junction)) rim.push_back(id);
     }
+    rim_ = map::SharedArray{std::move(rim)};
   }
+  WatchedSegments(IdRange<SegmentId> own, map::SharedArray<SegmentId> rim) : own_(own), rim_(std::move(rim)) {}
 
+  const map::SharedArray<SegmentId>& rim() const { return rim_; }
   uint32_t size() const { return own_.size() + rim_.size(); }
   bool is_own(uint32_t index) const { return index < own_.size(); }
   bool contains(SegmentId id) const { return own_.contains(id) || std::ranges::binary_search(rim_, id); }
@@ -36,7 +40,7 @@ class WatchedSegments {
  private:
   IdRange<SegmentId> own_;
   // Ascending.
-  std::vector<SegmentId> rim_;
+  map::SharedArray<SegmentId> rim_;
 };
 
 }  // namespace kestrel::traffic

@@ -5,7 +5,7 @@
 #include <exception>
 #include <vector>
 
-namespace kestrel::overlay {
+namespace kestrel {
 
 // Calls work(i) for each i below `count`, in parallel, and throws the first's exception only once all have ended.
 //
@@ -25,4 +25,4 @@ void side_by_side(size_t count, const auto& work) {
   }
 }
 
-}  // namespace kestrel::overlay
+}  // namespace kestrel
