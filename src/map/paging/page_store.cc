@@ -13,12 +13,16 @@ namespace {
 // With less, an ingest node on the same disk gives up probes.
 constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
 
-// pread would fill the cache with small pages.
-void cache_as_huge_page(int descriptor, Extent extent) {
+// Gives `look` the bytes, if all of them can be read. A whole run is cached as a huge page, which pread would not do.
+bool look_aside(int descriptor, Extent extent, const std::function<bool(std::string_view)>& look) {
   void* const aside = mmap(nullptr, extent.size, PROT_READ, MAP_SHARED, descriptor, static_cast<off_t>(extent.offset));
-  if (aside == MAP_FAILED) return;
-  for (const int advice : {MADV_HUGEPAGE, MADV_RANDOM, MADV_POPULATE_READ}) madvise(aside, extent.size, advice);
+  if (aside == MAP_FAILED) return false;
+  if (extent.size == PageStore::kHugePageBytes) madvise(aside, extent.size, MADV_HUGEPAGE);
+  madvise(aside, extent.size, MADV_RANDOM);
+  const bool passes =
+      madvise(aside, extent.size, MADV_POPULATE_READ) == 0 && look({static_cast<const char*>(aside), extent.size});
   munmap(aside, extent.size);
+  return passes;
 }
 
 int open_store(const std::filesystem::path& file, PageStore::Kind kind) {
@@ -59,10 +63,15 @@ bool PageStore::has_data_at(uint64_t offset) const {
 
 std::string PageStore::read(Extent extent) const {
   if (!lock(F_RDLCK, extent) || !has_data_at(extent.offset)) return {};
-  if (extent.size == kHugePageBytes) cache_as_huge_page(descriptor_, extent);
+  if (extent.size == kHugePageBytes) look_aside(descriptor_, extent, [](std::string_view) { return true; });
   std::string bytes(extent.size, '\0');
   bytes.resize(std::max<ssize_t>(0, pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(extent.offset))));
   return bytes;
+}
+
+// A shorter run would be read from the disk page by page.
+bool PageStore::check_in_place(Extent extent, const std::function<bool(std::string_view)>& is_sound) const {
+  return extent.size == kHugePageBytes && lock(F_RDLCK, extent) && look_aside(descriptor_, extent, is_sound);
 }
 
 bool PageStore::write(uint64_t offset, std::string_view bytes) const {

@@ -36,9 +36,11 @@ class PageStore {
   // Null unless the store is whole and the kernel gives a lease on it. The store must outlive that.
   std::unique_ptr<FileLease> lease(std::function<void()> let_go) const;
 
-  // These two take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for
+  // These three take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for
   // others.
   std::string read(Extent extent) const;
+  // Like reading and then checking, but with no copy. Only for a file that is leased. It may give false for no fault.
+  bool check_in_place(Extent extent, const std::function<bool(std::string_view)>& is_sound) const;
   bool write(uint64_t offset, std::string_view bytes) const;
   bool map_at(char* address, Extent extent) const;
   // Gives up the lock, and the room unless another process uses it.

@@ -193,14 +193,17 @@ Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
 
 bool PagedFile::open_stored(Run run, const Stores& stores) {
   const Extent extent = extent_of(run);
-  const std::string content = stores.named->read(extent);
-  if (!is_sound(run, content)) return false;
-  if (stores.is_leased && stores.named->map_at(start_.get() + extent.offset, extent)) {
+  const auto open_in_place = [&] {
+    if (!stores.named->map_at(start_.get() + extent.offset, extent)) return false;
     mark_open(run, true);
     stores.nameless->release(extent);
-  } else {
-    open_copy(run, content, stores);
-  }
+    return true;
+  };
+  const auto is_right = [&](std::string_view content) { return is_sound(run, content); };
+  if (stores.is_leased && stores.named->check_in_place(extent, is_right) && open_in_place()) return true;
+  const std::string content = stores.named->read(extent);
+  if (!is_right(content)) return false;
+  if (!stores.is_leased || !open_in_place()) open_copy(run, content, stores);
   return true;
 }
 

@@ -36,6 +36,13 @@ bool has_same_speeds(const Staged& last, const snapshot::Snapshot& next, RegionI
          snapshot::speed_blobs(last.snapshot->seal(region)) == snapshot::speed_blobs(next.seal(region));
 }
 
+// A new region goes into two or three snapshots in a row, and only the first need customize all of it.
+const Staged* source_for(Home region, const Staged* last, std::span<const StagedPtr> others) {
+  if (last == nullptr || last->holds(region)) return last;
+  const auto holder = std::ranges::find_if(others, [&](const StagedPtr& other) { return other->holds(region); });
+  return holder != others.end() ? holder->get() : last;
+}
+
 }  // namespace
 
 Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
@@ -218,7 +225,10 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   next.speeds.resize(map->regions().size());
   if (last == nullptr) layouts_.load_roads(*map, regions);
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
-  side_by_side(regions.size(), [&](size_t at) { costs[regions[at]] = region_costs(*map, next, regions[at], last); });
+  const std::vector<StagedPtr> others = shelf_.all();
+  side_by_side(regions.size(), [&](size_t at) {
+    costs[regions[at]] = region_costs(*map, next, regions[at], source_for({next.map_key, regions[at]}, last, others));
+  });
   for (const auto& region : costs) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
