@@ -25,6 +25,10 @@ if_built = unittest.skipUnless(OLD.exists(), "the last release has not been buil
 
 @if_built
 class FromItsBackup(backup_test.Backup):
+    def build_map(self, name, kind):
+        with mock.patch("harness.KESTREL", OLD):
+            return super().build_map(name, kind)
+
     def new_cluster(self, name, map_file):
         cluster = super().new_cluster(name, map_file)
         if name == "old":
