@@ -1,0 +1,62 @@
+# A period that grows with the map
+
+## The problem
+
+Staging costs copies × segments ÷ period. Nine query machines held 120 M segments three times, and staged them on 4.6 cores with few calls, and on 8.2 at half of
+a platform's load. The aim was 3. Three copies are the least that outlast a zone, and [a segment's cost](staging-cost.md) has no factor of two left, so the period is what remains.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A period of 15 s throughout | Rejected by the sums in `timers.h`. A speed override would take 20 s to show, recovery from a power cut 35 s, a stuck leader 36 s and a lost feed's alert 130 s |
+| Seal every 5 s, and put only every third snapshot into service | Not built. No ingest timer would change, but the rule would lie in the protocol of leases, and owners would save nothing |
+| A period from the staging time that nodes measure | Not built. Labels come and go with the period, so it would feed on itself, and an operator could not foresee it |
+| **The leader rests between rounds of 5 s, while all is calm** | Chosen |
+
+The rest comes on top of the period, and anything amiss ends it. So every timer for a failure still counts in periods of 5 s, and the judge of owners is unchanged.
+The manifest says how long a rest may follow it, so the other ingest nodes wait as much longer, and labels are weighed against the calls of the whole period.
+
+| Ends the rest | Why |
+|---|---|
+| Any order, an override's start or end, or a drain | It shows within 10 s. The leader looks twice a second, and a look that fails or is late counts as news |
+| A region whose owner changes, a new leader, clocks that disagree, a map switch | Recovery takes 20 s, and no rest follows for that long |
+| A famine, or one that 15 s more of silence would bring | The alert comes within 120 s, and a feed that returns shows at once |
+| A seal that is late by three fifths of the long period | Its owner may be stuck |
+
+One promise is weaker: a leader that lives but commits nothing is replaced within 15 s of the end of its rest, so within 25 s.
+
+## How long
+
+The leader counts 100 ns for each held segment, and wants staging under a tenth of the query threads. I first had only that rule, with 75 ns. But 120 M on twelve nodes of 8 cores
+is 5% of each, so the case that mattered would have kept 5 s. So one copy must also stay under three quarters of a core. That gives 5 s up to 41 M, 8 s at 60 M and 15 s from 109 M.
+
+## A wrong guess: that a late seal is trouble
+
+At first any late seal ended the rest for 20 s. A real cluster with one thread for its owners then rested in only 2 of 13 gaps. And on the continent the slowest seal takes 4.4 s, where a round waits 3 s,
+so it would never have rested. Slow owners gain most from a rest. Late seals now go into an extra snapshot, in which only their regions are staged.
+
+## What it gains and costs
+
+PERIOD
+
+The starting study scored accuracy on Porto, with three seeds. I did not repeat that.
+
+| Period | Error of trips; of pickups | Median time to show a jam | Jams shown within 120 s |
+|---|---|---|---|
+| 5 s | 3.86%; 4.41% | 21 s | 99.0% |
+| 10 s | 3.87%; 4.47% | 25 s | 99.0% |
+| 15 s | 3.92%; 4.52% | 29 s | 99.0% |
+
+In simulation a batch waits under 16 s for its snapshot, and 22.6 s if its owner's jobs each take 2 s more.
+
+## Copies
+
+In that run of the continent, the hot regions grew to nine copies, one on each machine. I left the rule alone. A downtown with 30% of the calls puts 53% of a team's work on one of three members,
+and two thirds of the slowest 1% of matching calls had taken a second hop, which those copies spare. Labels began at the same load, and the run does not tell their share of the 8.2 cores from the copies'.
+[The budget of copies](copies-by-demand.md) still counts 5 s, as that period comes back in any trouble.
+
+## Left over
+
+A replica that lags is kept out of rotation for 6 s, which was meant to span a period. At 15 s, one that is late with every snapshot comes back between them.
+Keeping it out for longer would make it count as stuck after one lapse, and move its regions.
