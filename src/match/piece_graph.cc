@@ -176,6 +176,7 @@ map::Layout PieceGraph::lay_out(const map::Map& map, RegionId region) {
     pieces.emplace_back(run.pieces);
   }
   std::vector<RimJunction> rim_firsts;
+  rim_firsts.reserve(rim.size());
   for (size_t index = junctions.size(); const JunctionId junction : rim)
     rim_firsts.push_back({junction, firsts[index++]});
   firsts.resize(junctions.size());

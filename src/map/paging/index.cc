@@ -96,14 +96,13 @@ class IndexBuilder {
                                                  arrays.tiles.words.data(), arrays.layout_bytes.data()};
     PageList common{file_, index_, *index_.mutable_common_pages()};
     common.add(file_.front());
+    common.add_all(arrays.layouts);
     for (const Records& section : sections_in(file_)) {
       const auto has_one_for_each = [&](auto ids) {
         return section.size() == ids.size() || section.size() == ids.size() + 1;
       };
       if (found_by_content.contains(section.bytes.data())) continue;
-      if (section.bytes.data() == static_cast<const void*>(arrays.layouts.data())) {
-        common.add_all(section.bytes);
-      } else if (has_one_for_each(map_.segments())) {
+      if (has_one_for_each(map_.segments())) {
         by_segment_.push_back(section);
       } else if (has_one_for_each(map_.junctions())) {
         by_junction_.push_back(section);
