@@ -9,6 +9,7 @@
 #include "map/placing/hints.h"
 #include "map/placing/waypoints.h"
 #include "query/hint_key.h"
+#include "query/kept_placings.h"
 #include "query/limits.h"
 
 namespace kestrel::query {
@@ -48,6 +49,13 @@ void for_each_point(const CallPoints& call, const auto& visit) {
     hash = hash64(hint.substr(hint.size() - std::min(hint.size(), map::kChecksumDigits)));
   add(point);
   return (rule.has_memories() ? hash & map::kShortTrailMask : hash) | 1;
+}
+
+[[gnu::noinline]] void snap_or_recall(const map::Map& map, std::span<const map::Snapping> searches) {
+  // It is never destroyed, as threads may still be answering when the process exits.
+  static KeptPlacings& kept = *new KeptPlacings;
+  thread_local KeptPlacings::Luck luck;
+  kept.snap_each(map, searches, luck);
 }
 
 // Points of one profile that have a `previous_hint`. They are followed a few at a time, so that their cache misses
@@ -182,7 +190,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     if (!followed.empty()) followed.finish();
     searches.resize(search - searches.data(), boost::container::default_init);
     if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
-    map::snap_each(map, span_of(searches));
+    snap_or_recall(map, span_of(searches));
     searches.clear();
   }
   for (size_t call = 0; call < calls.size(); ++call) {
