@@ -25,7 +25,7 @@ struct AnchorSector {
   AnchorMark mark;
   uint64_t device = 0;
   uint64_t checksum = 0;
-  std::array<uint64_t, 57> zeros{};
+  std::array<uint64_t, 56> zeros{};
 };
 static_assert(sizeof(AnchorSector) == 512);
 
@@ -44,8 +44,8 @@ tl::unexpected<Error> anchor_error(const std::filesystem::path& file, std::strin
 }  // namespace
 
 AnchorFile::AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data)
-    : file_(resolved(file)), data_(resolved(data)) {
-  if (*file_.lexically_relative(data_).begin() != "..") {
+    : file_(resolved(file)), data_(data.empty() ? data : resolved(data)) {
+  if (!data_.empty() && *file_.lexically_relative(data_).begin() != "..") {
     fail(Code::kInvalidArgument,
          "the anchor {} lies in the data folder, and would be restored with it; put it elsewhere", file.string());
   }
@@ -86,7 +86,7 @@ Result<> AnchorFile::claim() const {
 }
 
 AnchorFacts AnchorFile::read() const {
-  AnchorFacts facts{.shares_volume = are_on_one_volume(file_, data_)};
+  AnchorFacts facts{.shares_volume = !data_.empty() && are_on_one_volume(file_, data_)};
   AnchorSector sector;
   if (::pread(descriptor_, &sector, sizeof sector, 0) != sizeof sector || sector.magic != AnchorSector::kMagic ||
       sector.checksum != sector.hash()) {

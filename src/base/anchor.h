@@ -23,6 +23,8 @@ struct AnchorMark {
   uint64_t node = 0;
   uint64_t epoch = 0;
   uint64_t sequence = 0;
+  // Anything else that the owner notes.
+  uint64_t detail = 0;
 };
 
 // What a node finds in its anchor as it starts.
@@ -35,15 +37,15 @@ struct AnchorFacts {
   bool shares_volume = false;
 };
 
-// The file is one sector, which a disk writes whole or not at all. It holds seven little-endian 64-bit words and then
-// zeros: "KANCHOR1", the mark's four, the device's serial as in file_system.h, and the XXH3-64 of those six.
+// The file is one sector, which a disk writes whole or not at all. It holds eight little-endian 64-bit words and then
+// zeros: "KANCHOR1", the mark's five, the device's serial as in file_system.h, and the XXH3-64 of those seven.
 //
 // One thread may read and write while another syncs.
 class AnchorFile {
  public:
   // Makes the file and its folders if they are missing, and locks it. Throws a Failure if it cannot, if the file lies
-  // in `data`, or if it is some other kind of file.
-  AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data);
+  // in `data`, or if it is some other kind of file. With no `data` it may lie anywhere.
+  explicit AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data = {});
   AnchorFile(const AnchorFile&) = delete;
   ~AnchorFile();
 

@@ -58,7 +58,7 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
   app.add_option("--anchor", node.ingest.anchor,
-                 "Ingest: a file of the node's own on another volume, which shows if the data folder is restored")
+                 "A file of the node's own on another volume, which shows if the data folder is restored")
       ->type_name("FILE");
   // Loses nothing when a whole machine is rolled back with its anchor. It is off, as one node of three then cannot
   // restart while another is down. Turn it on where machines may be restored from images. See

@@ -7,6 +7,7 @@
 #include "ingest/intake/probe_counts.h"
 #include "map/library.h"
 #include "net/router.h"
+#include "snapshot/service/vote.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
 #include "traffic/usual_setting.h"
@@ -31,6 +32,7 @@ struct IngestOptions {
   // For the regions that this node adopts.
   int threads = 2;
   snapshot::pb::Voter voter;
+  snapshot::VoteDisk* votes = nullptr;
   // The operator's own labels for cars.
   std::vector<std::string> car_labels;
   traffic::UsualSettings usual;

@@ -45,7 +45,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
-      switcher_(loop, router, voter_of(options), views, switcher_hooks()),
+      switcher_(loop, router, voter_of(options), views, switcher_hooks(), options.votes),
       publisher_(
           loop, store_, bulletin_, calendar_, views, leadership, maps,
           std::bind_front(place_among_voters, std::cref(replica), options.self_url),
@@ -108,7 +108,9 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
       .cluster = [this] { return replica_.status()->cluster; },
       .is_whole = [this](SnapshotId through) { return replica_.is_whole(through); },
       .missing = [this] { return replica_.status()->missing; },
-      .least_target = [this] { return replica_.status()->least_target; }};
+      .least_target = [this] { return replica_.status()->least_target; },
+      .rebuilt_in = [this] { return replica_.status()->rebuilt_in; },
+      .is_changing_members = [this] { return replica_.status()->is_changing_members; }};
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {

@@ -29,6 +29,8 @@ struct PipelineOptions {
   traffic::UsualSettings usual;
   // As for Owners.
   std::optional<uint64_t> max_memory;
+  // Borrowed. With none, a restart loses the node's vote.
+  snapshot::VoteDisk* votes = nullptr;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.

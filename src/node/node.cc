@@ -93,7 +93,7 @@ Node::Node(NodeOptions options)
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
                  directory_options(options, map_folder_.library().initial(), server_.url())),
-      this_voter_(options.name, directory_.self().url(), options.ingest.data) {
+      this_voter_(options.name, directory_.self().url(), options.ingest.data, options.ingest.anchor) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));
   try {
     start_role(options);
@@ -137,6 +137,7 @@ void Node::start_role(NodeOptions& options) {
     options.ingest.credentials = credentials;
     options.ingest.threads = options.threads;
     options.ingest.voter = this_voter_.voter();
+    options.ingest.votes = this_voter_.votes();
     ingest_.emplace(maps, router_, directory_, options.ingest);
     guard_members(router_, {directory_.self().url(), credentials, [this] { return ingest_->store_status()->voters; }});
   } else if (options.role == cluster::pb::TRAFFIC) {
@@ -147,6 +148,7 @@ void Node::start_role(NodeOptions& options) {
     drain_mark_.emplace(options.ingest.data, directory_);
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();
+    options.query.votes = this_voter_.votes();
     options.query.witnessed = read_witnessed(options.ingest.data);
     options.query.witnessed_orders = read_witnessed_orders(options.ingest.data);
     query_.emplace(maps, loops_, router_, directory_, options.query);

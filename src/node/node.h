@@ -7,6 +7,7 @@
 
 #include "api/front.h"
 #include "base/process.h"
+#include "base/scope_exit.h"
 #include "ingest/ingest_role.h"
 #include "ingest/traffic_role.h"
 #include "net/server.h"
@@ -95,6 +96,10 @@ class Node {
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
+  // A save reports to the role's loop, so the saving must end first.
+  const ScopeExit<std::function<void()>> end_saving_{[this] {
+    if (this_voter_.votes() != nullptr) this_voter_.votes()->finish();
+  }};
   std::optional<Witness> witness_;
   std::optional<DrainMark> drain_mark_;
   std::optional<store::ClusterFinder> cluster_finder_;

@@ -55,7 +55,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       lease_thread_("lease", options.credentials),
       lease_(
           lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); },
-          options.witnessed, options.witnessed_orders),
+          options.witnessed, options.witnessed_orders, options.votes),
       stager_(
           maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
           [this, &directory] {

@@ -22,6 +22,7 @@ struct QueryOptions {
   net::Credentials credentials;
   Duration degraded_after = snapshot::kDegradedAfter;
   snapshot::pb::Voter voter;
+  snapshot::VoteDisk* votes = nullptr;
   snapshot::pb::Witnessed witnessed;
   snapshot::WitnessedOrders witnessed_orders;
   // Whether a call with no floor gets a marked answer, rather than a refusal, once the node's lease has lapsed.

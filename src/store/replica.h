@@ -49,6 +49,10 @@ struct ReplicaStatus {
   std::vector<std::string> voters;
   // By URL, the latest start of each ingest node that this node knows of. Later starts have higher numbers.
   std::map<std::string, uint64_t> epochs;
+  // The last of this node's own that it began on a disk that was blank, old or a copy, or 0. While that stays the same,
+  // no other disk has been the member at its URL.
+  uint64_t rebuilt_in = 0;
+  bool is_changing_members = false;
   // Regions beyond its end have none.
   IdVector<RegionId, Backlog> backlog;
   uint64_t probe_bytes = 0;

@@ -28,9 +28,33 @@ std::vector<std::string> urls_of(const Machines& nodes) {
 
 }  // namespace
 
+// A run of 0.8.0 keeps no vote. No real one can follow a run that has kept one.
+class ServiceCluster::Votes final : public SimulatedVoteDisk {
+ public:
+  Votes(Machine& machine, ServiceCluster& cluster, const snapshot::pb::Voter& voter)
+      : SimulatedVoteDisk(cluster.world, cluster.host(machine).votes),
+        is_old_(!voter.knows_seats()),
+        lies_(cluster.bug_ == ServiceBug::kVotesUnsynced) {
+    if (is_old_) cluster.host(machine).votes = {};
+  }
+
+  snapshot::VoteDisk* disk() { return is_old_ ? nullptr : this; }
+
+  void save(const snapshot::Vote& vote, net::Loop& loop, Callback<void(bool)> done) override {
+    if (!lies_) return SimulatedVoteDisk::save(vote, loop, std::move(done));
+    loop.after(5s, [this, vote, &loop] { SimulatedVoteDisk::save(vote, loop, [](bool) {}); });
+    loop.post([done = std::move(done)]() mutable { done(true); });
+  }
+
+ private:
+  const bool is_old_;
+  const bool lies_;
+};
+
 struct ServiceCluster::IngestNode {
   IngestNode(Machine& machine, ServiceCluster& cluster)
       : voter(cluster.voter_on(machine)),
+        votes(machine, cluster, voter),
         known(cluster.host(machine).on_disk),
         switcher(machine, machine.router(), voter, views,
                  {.members = [&] { return cluster.host(machine).members; },
@@ -44,9 +68,13 @@ struct ServiceCluster::IngestNode {
                   },
                   .hurry = [this, &cluster] { cluster.is_hurried_ = cluster.is_hurried_ || is_member; },
                   .is_whole = [&](SnapshotId) { return !cluster.host(machine).is_stopped; },
-                  .missing = [&] { return cluster.host(machine).is_stopped ? cluster.host(machine).missing : 0; }}) {}
+                  .missing = [&] { return cluster.host(machine).is_stopped ? cluster.host(machine).missing : 0; },
+                  .rebuilt_in = [&] { return cluster.host(machine).rebuilt_in; },
+                  .is_changing_members = [&] { return cluster.host(machine).is_changing_members; }},
+                 votes.disk()) {}
 
   const snapshot::pb::Voter voter;
+  Votes votes;
   SnapshotId known;
   bool is_member = false;
   cluster::ViewSource views;
@@ -58,8 +86,9 @@ struct ServiceCluster::QueryNode {
       : world(machine.world()),
         host(cluster.host(machine)),
         voter(cluster.voter_on(machine)),
+        votes(machine, cluster, voter),
         lease(
-            machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed),
+            machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed, {}, votes.disk()),
         reader(lease),
         scope(machine) {
     lease.on_change([&](const Timetable& table) {
@@ -101,6 +130,7 @@ struct ServiceCluster::QueryNode {
   World& world;
   const Host& host;
   const snapshot::pb::Voter voter;
+  Votes votes;
   SnapshotId target = 0;
   bool is_staging = false;
   bool is_stopping = false;
@@ -176,6 +206,9 @@ bool ServiceCluster::set_members(const Machines& wanted) {
     return reaches_majority(node, members) && reaches_majority(node, wanted);
   };
   if (std::ranges::none_of(members, can_lead)) return false;
+  for (const Machine* node : members) {
+    if (can_lead(node)) host(*node).is_changing_members = true;
+  }
   members = wanted;
   return true;
 }
@@ -213,6 +246,24 @@ void ServiceCluster::wipe(Machine& node) {
   node.kill();
   host(node).folder = world.random()();
   host(node).members.clear();
+  host(node).votes.in_folder = {};
+}
+
+// The store is taken not to notice, as when it had written nothing since.
+void ServiceCluster::restore_volume(Machine& node, const Host& earlier) {
+  node.cut_power();
+  VoteCopies& votes = host(node).votes;
+  if (earlier.folder != host(node).folder) return;
+  const bool is_data = world.random().chance(0.7);
+  if (is_data || bug_ == ServiceBug::kAnchorsRestored) votes.in_folder = earlier.votes.in_folder;
+  if (!is_data || bug_ == ServiceBug::kAnchorsRestored) votes.by_anchor = earlier.votes.by_anchor;
+}
+
+void ServiceCluster::move_to(Machine& node, const Host& other) {
+  node.cut_power();
+  host(node).folder = other.folder;
+  host(node).votes = other.votes;
+  host(node).rebuilt_in = other.rebuilt_in;
 }
 
 void ServiceCluster::forget_voters(Machine& through) {
@@ -383,9 +434,13 @@ void ServiceCluster::spread_news() {
     if (!runs(node)) continue;
     IngestNode& program = *node->program<IngestNode>();
     program.is_member = reaches_majority(node, members) && std::ranges::count(members, node) > 0;
+    if (program.is_member && std::exchange(counted_folders_[node->url()], host(*node).folder) != host(*node).folder &&
+        bug_ != ServiceBug::kRebuildsUnseen)
+      host(*node).rebuilt_in = ++processes_;
     // Every other removed node never hears of that.
     if (!program.is_member && (!reaches_majority(node, members) || host(*node).folder % 2 == 0)) continue;
     host(*node).members = urls_of(members);
+    host(*node).is_changing_members = false;
     if (!host(*node).lags) program.known = newest();
     program.views.publish(test::view_of(layout));
   }

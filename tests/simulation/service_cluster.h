@@ -4,7 +4,7 @@
 #include <ostream>
 #include <set>
 
-#include "simulation/world/world.h"
+#include "simulation/world/vote_copies.h"
 #include "snapshot/service/switcher.h"
 
 namespace kestrel::simulation {
@@ -26,6 +26,11 @@ enum class ServiceBug {
   kSeatsNeverExpire,
   kFoldersProveNothing,
   kFarewellsUnsaid,
+  // A vote is taken to be saved before it is, or a folder is restored with its anchor.
+  kVotesUnsynced,
+  kAnchorsRestored,
+  // The store does not say that another disk has been the member meanwhile.
+  kRebuildsUnseen,
 };
 
 inline void PrintTo(ServiceBug bug, std::ostream* out) { *out << static_cast<int>(bug); }
@@ -54,6 +59,10 @@ class ServiceCluster {
     // So many more of its runs know nothing of seats, as those of 0.8.0.
     uint64_t old_runs = 0;
     std::string zone;
+    VoteCopies votes;
+    uint64_t rebuilt_in = 0;
+    // It has taken part in a change of members, and has not heard how that ended.
+    bool is_changing_members = false;
   };
 
   ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug = ServiceBug::kNone);
@@ -68,6 +77,10 @@ class ServiceCluster {
   // As on SIGTERM. The process has ended when this returns.
   void stop(const Machines& nodes);
   void wipe(Machine& node);
+  // These cut the node's power. The first puts back an earlier state of one of its two volumes, and the second puts it
+  // on another machine, with whatever that has.
+  void restore_volume(Machine& node, const Host& earlier);
+  void move_to(Machine& node, const Host& other);
   // What `kestrel members forget` does. It takes no time, and so waits for nothing.
   static void forget_voters(Machine& through);
   // Starts every node anew as one of 0.8.0. Each is upgraded at one of its next few starts.
@@ -121,6 +134,7 @@ class ServiceCluster {
   struct IngestNode;
   struct QueryNode;
   struct Client;
+  class Votes;
 
   template <typename Program>
   Machine* add(const std::string& url, const std::string& advertised);
@@ -140,6 +154,8 @@ class ServiceCluster {
   // Each process has a number, which its voter bears as `run`.
   uint64_t processes_ = 0;
   std::map<uint64_t, uint64_t> folder_of_process_;
+  // By URL: the last folder that counted in the store.
+  std::map<std::string, uint64_t> counted_folders_;
   std::set<uint64_t> farewells_;
   std::vector<snapshot::SnapshotPtr> committed_;
   std::vector<Instant> committed_at_;

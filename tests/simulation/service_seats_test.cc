@@ -148,7 +148,7 @@ TEST_P(SeatStory, LeasesLastWhileItGoesOnWithAMemberDown) {
   world.run_for(2 * kSeat);
   ASSERT_GT(cluster.sure_share(query, 10s), 0.998);
   for (Machine* node : ingest) cluster.host(*node).is_stopped = false;
-  test::expect_known_bug("stop-ends-with-refusals", cluster.sure_share(query, 10s) > 0.99);
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
   EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
 }
 

@@ -51,7 +51,7 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
   add(options.node_flags);
   if (process.role() == "query") add(share_of_cores(options));
   if (process.role() == "query") add(share_of_memory(options));
-  if (process.role() == "ingest")
+  if (process.role() != "traffic")
     add({"--anchor", std::filesystem::path{process.data()}.parent_path() / "anchors" / process.name()});
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
   add(options.security_flags);

@@ -2,8 +2,11 @@
 
 namespace kestrel::snapshot {
 
-Contacts::Contacts(const pb::Voter& self, Instant now) : started_(now) {
-  lives_[self.life()] = {Instant::max(), Instant::max()};
+Contacts::Contacts(const pb::Voter& self, Instant now) : started_(now) { set_self(self); }
+
+void Contacts::set_self(const pb::Voter& self) {
+  if (const pb::Voter* last = voter_at(self.url())) lives_.erase(last->life());
+  lives_[self.life()] = {Instant::max(), Instant::max(), Instant::max()};
   places_[self.url()] = {self, true, Instant::max()};
 }
 
@@ -15,7 +18,9 @@ void Contacts::hear_request(const pb::Note& request, Instant now) {
 
 void Contacts::hear_reply(const pb::Note& reply, Instant request_sent, Instant now) {
   Life& life = lives_[reply.sender().life()];
-  life = {std::max(life.heard, now), std::max(life.answered, request_sent)};
+  life.heard = std::max(life.heard, now);
+  life.answered = std::max(life.answered, request_sent);
+  if (!reply.may_have_forgotten()) life.informed = std::max(life.informed, request_sent);
   Place& place = places_[reply.sender().url()];
   if (request_sent >= place.answered) place = {reply.sender(), reply.is_member(), request_sent};
 }
@@ -38,6 +43,11 @@ bool Contacts::is_remembered(const pb::Voter& voter, Instant now) const {
 Instant Contacts::answered(const pb::Voter& voter) const {
   const auto life = lives_.find(voter.life());
   return life == lives_.end() ? Instant::min() : life->second.answered;
+}
+
+Instant Contacts::informed(const pb::Voter& voter) const {
+  const auto life = lives_.find(voter.life());
+  return life == lives_.end() ? Instant::min() : life->second.informed;
 }
 
 Instant Contacts::answered_for(const pb::Voter& voter) const {

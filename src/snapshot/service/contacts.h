@@ -20,6 +20,8 @@ class Contacts {
 
   Contacts(const pb::Voter& self, Instant now);
 
+  // Call it whenever this node may have begun a new life.
+  void set_self(const pb::Voter& self);
   void hear_request(const pb::Note& request, Instant now);
   void hear_reply(const pb::Note& reply, Instant request_sent, Instant now);
   void forget_old(Instant now);
@@ -29,7 +31,9 @@ class Contacts {
   bool is_remembered(const pb::Voter& voter, Instant now) const;
   // The last instant after which notes went both ways with the voter.
   Instant answered(const pb::Voter& voter) const;
-  // The same for an ingest node, for which the member that now has its URL may answer too.
+  // The last instant by which a reply of the voter's would have told of any switch that its life had heard of.
+  Instant informed(const pb::Voter& voter) const;
+  // As answered(), for an ingest node, for which the member that now has its URL may answer too.
   Instant answered_for(const pb::Voter& voter) const;
   // The life that last replied at the URL. Null if none has.
   const pb::Voter* voter_at(const std::string& url) const;
@@ -38,6 +42,7 @@ class Contacts {
   struct Life {
     Instant heard = Instant::min();
     Instant answered = Instant::min();
+    Instant informed = Instant::min();
   };
   struct Place {
     pb::Voter voter;

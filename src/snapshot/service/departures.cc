@@ -11,6 +11,11 @@ constexpr Duration kRemembered = 10min;
 
 }  // namespace
 
+void Departures::begin_life(uint64_t life, Instant now) {
+  add(self_.life(), now);
+  self_.set_life(life);
+}
+
 void Departures::add(uint64_t life, Instant now) {
   const auto [entry, is_new] = gone_.try_emplace(life, Gone{now, now});
   entry->second.mentioned = now;

@@ -19,6 +19,8 @@ class Departures {
  public:
   explicit Departures(pb::Voter self) : self_(std::move(self)) {}
 
+  // This node goes on in another life, and its last is gone.
+  void begin_life(uint64_t life, Instant now);
   void add(uint64_t life, Instant now);
   // For one that says so or is vouched for, and whose node is therefore not expected back.
   void add_left(uint64_t life, Instant now);
@@ -42,7 +44,7 @@ class Departures {
   // Whether the voter is gone, by what is known or can be proved here.
   bool examine(const pb::Voter& voter, Instant now);
 
-  const pb::Voter self_;
+  pb::Voter self_;
   std::map<uint64_t, Gone> gone_;
   std::vector<pb::Voter> missing_;
 };

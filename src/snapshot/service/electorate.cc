@@ -80,6 +80,7 @@ void renew(pb::Electorate& electorate, std::span<const pb::VoterGroup> groups, R
                        std::ranges::all_of(electorate.former(), is_earlier) &&
                        std::ranges::equal(electorate.current(), groups, has_same_voters);
   if (!goes_on) electorate.set_sitting(next.id);
+  electorate.set_keeps_votes(next.level >= kKeptVotesLevel);
 
   for (const pb::VoterGroup& group : electorate.current()) add_former(electorate, group, next.id - 1);
   electorate.mutable_current()->Assign(groups.begin(), groups.end());

@@ -14,6 +14,8 @@ namespace kestrel::snapshot {
 
 // Only so many query nodes vote, so that each node's traffic is the same in a cluster of any size.
 constexpr size_t kMostQueryVoters = 9;
+// Below it a node of 0.10.0 may run in a voter's folder, and end its life without erasing its vote.
+constexpr FeatureLevel kKeptVotesLevel = 3;
 
 using VoterTest = std::function<bool(const pb::Voter&)>;
 using InstantOf = std::function<Instant(const pb::Voter&)>;

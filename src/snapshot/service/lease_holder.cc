@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/hash.h"
-
 namespace kestrel::snapshot {
 namespace {
 
@@ -12,17 +10,13 @@ constexpr Duration kVotersLostAfter = 2 * kLease;
 
 }  // namespace
 
-pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
-  node.set_life(hash64(node.url(), mix64(loop.now().time_since_epoch().count()) ^ loop.unix_ms()) | 1);
-  return node;
-}
-
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
                          std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed,
-                         WitnessedOrders orders)
+                         WitnessedOrders orders, VoteDisk* votes)
     : ingest_urls_(std::move(ingest_urls)),
       witnessed_(std::move(witnessed)),
-      leases_(new_life(self, loop), true, loop.now()),
+      leases_(start_leases(self, true, votes, loop)),
+      keeper_(loop, votes, leases_, [this] { renew(); }),
       orders_(std::move(orders)),
       voters_seen_(loop.now()),
       counted_on_(loop.now()),
@@ -72,7 +66,7 @@ void LeaseHolder::set_orders(WitnessedOrders orders) {
 
 void LeaseHolder::resign() {
   scope_.post([this] {
-    leases_.add_left(leases_.self().life(), scope_.now());
+    keeper_.resign();
     renew();
   });
 }
@@ -88,7 +82,8 @@ void LeaseHolder::renew() {
   const Instant now = scope_.now();
   const bool needs_query_nodes = leases_.needs_query_nodes(now);
   if (!leases_.is_gone(leases_.self())) counted_on_ = now;
-  if (is_leaving_ && !needs_query_nodes) leases_.add_left(leases_.self().life(), now);
+  if (is_leaving_ && !needs_query_nodes) keeper_.resign();
+  keeper_.tend();
   has_left_ = now > counted_on_ + kLately;
   if (!has_joined_) try_to_join();
   std::erase_if(replied_, [&](const auto& entry) { return entry.second < now - kLately; });

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "net/scope.h"
-#include "snapshot/service/leases.h"
+#include "snapshot/service/vote_keeper.h"
 #include "snapshot/service/witnessed_orders.h"
 
 namespace kestrel::snapshot {
@@ -16,9 +16,6 @@ constexpr net::Method<pb::StoredOrder, pb::WitnessOrderResponse> kWitnessOrder{
 using timers::kRenewalPeriod;
 // What `hears_you` in a note looks back on. One late or lost reply does not make a node unheard.
 constexpr Duration kLately = 2 * kRenewalPeriod;
-
-// `node` with a life of its own.
-pb::Voter new_life(pb::Voter node, const net::Loop& loop);
 
 // A query node's part in keeping one snapshot in service. It renews its lease with the ingest nodes, or failing those
 // with the query nodes that vote, and gives grants as one of them.
@@ -43,10 +40,11 @@ class LeaseHolder {
     Timetable copy_;
   };
 
-  // `ingest_urls` is called on the loop. The last two are from the data folder, and are in its very first note.
+  // `ingest_urls` is called on the loop. The rest is from the data folder, and is in its very first note. Borrows
+  // `votes`, which may be null.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
               std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {},
-              WitnessedOrders orders = {});
+              WitnessedOrders orders = {}, VoteDisk* votes = nullptr);
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {
@@ -88,6 +86,7 @@ class LeaseHolder {
   const pb::Witnessed witnessed_;
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
+  VoteKeeper keeper_;
   pb::Staging staging_;
   WitnessedOrders orders_;
   // When each node last replied.

@@ -9,8 +9,6 @@ namespace {
 // A node that restarts at once waits so long before it helps to begin a switch. By then the holders have missed its
 // last life and turned to the query voters, whose grants carry them to the end of that switch.
 constexpr Duration kMemberAfter = 500ms;
-// Within this a node has heard of any switch that is under way, and its peers' next notes have come.
-constexpr Duration kNewsSpreadIn = 2 * kLease;
 
 pb::Voter as_others_know(pb::Voter self) {
   if (self.has_process()) self.mutable_process()->clear_ended_runs();
@@ -19,13 +17,37 @@ pb::Voter as_others_know(pb::Voter self) {
 
 }  // namespace
 
-// The node's last life may have given a grant just before it ended.
+// The node's last process may have given a grant just before it ended.
 Leases::Leases(pb::Voter self, bool is_query_node, Instant now)
     : self_(as_others_know(self)),
       is_query_node_(is_query_node),
       departures_(std::move(self)),
       retirements_(self_),
       older_until_(now + at_most(kLease)) {}
+
+void Leases::resume(const Vote& vote, Instant now) {
+  may_keep_vote_ = has_resumed_ = is_resuming_ = true;
+  granting_ = least_granted_ = vote.snapshot;
+  if (!is_query_node_) retirements_.resume(vote.sitting, now);
+  promise_up_to(vote, now);
+}
+
+void Leases::begin_life(uint64_t life, Instant now) {
+  departures_.begin_life(life, now);
+  retirements_.begin_life(life);
+  self_.set_life(life);
+  has_resumed_ = is_resuming_ = false;
+}
+
+Vote Leases::vote() const {
+  return is_query_node_ ? Vote{} : Vote{.snapshot = granting_, .sitting = retirements_.heard()};
+}
+
+void Leases::promise_up_to(const Vote& saved, Instant now) {
+  most_promised_ = saved.snapshot;
+  retirements_.set_limit(saved.sitting, now);
+  settle(now);
+}
 
 pb::Note Leases::request(Instant now) const {
   pb::Note note;
@@ -35,7 +57,7 @@ pb::Note Leases::request(Instant now) const {
     *note.mutable_newest()->mutable_electorate() = switches_.rbegin()->second;
     if (newest_era_.cluster() != 0) *note.mutable_newest()->mutable_era() = newest_era_;
   }
-  write_clearance(*note.mutable_own(), granting_, older_until_, now);
+  if (has_promised()) write_clearance(*note.mutable_own(), granting_, older_until_, now);
   of_ingest_nodes_.write_newest(*note.mutable_ingest(), now);
   of_all_.write_newest(*note.mutable_all(), now);
   note.set_target(target_);
@@ -43,7 +65,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_least_target(least_target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
-  if (lends_grants(now)) note.set_store_stopped_for(missing_);
+  note.set_may_have_forgotten(may_have_forgotten());
   if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
   departures_.write(note, now);
   retirements_.write(note, now);
@@ -55,8 +77,12 @@ pb::Note Leases::reply_to(const pb::Note& request, Instant now) {
   pb::Note reply = this->request(now);
   if (!request.wants_grant()) return reply;
   reply.clear_retired();
-  if (!is_gone(self_) && has_seat_on(granting_, now)) grant(reply, now);
+  if (!is_gone(self_) && !is_resuming_ && has_promised() && may_grant(granting_, now)) grant(reply, now);
   return reply;
+}
+
+bool Leases::may_grant(SnapshotId id, Instant now) const {
+  return id >= least_granted_ && !(has_resumed_ && id < missing_) && has_seat_on(id, now);
 }
 
 // For as long as a grant would last.
@@ -69,7 +95,7 @@ bool Leases::has_seat_on(SnapshotId id, Instant now) const {
 void Leases::grant(pb::Note& reply, Instant now) {
   granted_until_ = now + kLease;
   reply.set_grants(true);
-  reply.set_previous(has_seat_on(previous_, now) ? previous_ : granting_);
+  reply.set_previous(may_grant(previous_, now) ? previous_ : granting_);
   reply.set_epoch(epoch_);
   reply.mutable_others_epochs()->insert(others_epochs_.begin(), others_epochs_.end());
   is_query_node_ ? seats_.write(reply, switches_.at(granting_), now) : retirements_.confirm(reply, now);
@@ -83,33 +109,26 @@ void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now
     seats_.hear_reply(reply, request_sent, now);
   }
   hear(reply, now);
+  if (is_query_node_ && is_resuming_) recall_promise(reply, request_sent, now);
+}
+
+// This life promised to stop before a snapshot only once most ingest voters of every earlier one had. So if most of a
+// snapshot's still grant it, no promise went beyond it. Those would also know if the life had been recorded as gone.
+void Leases::recall_promise(const pb::Note& reply, Instant request_sent, Instant now) {
+  if (reply.grants() && reply.counts_on_you()) since_start_.add(reply, request_sent, reply.own().snapshot(), kLease);
+  since_start_.forget_ended_before(now);
+  for (const auto& [id, electorate] : switches_) {
+    const pb::VoterGroup& ingest_nodes = current_group(electorate, false);
+    if (ingest_nodes.voters().empty() || since_start_.lease_until(ingest_nodes, id) <= now) continue;
+    least_granted_ = id;
+    return end_resuming();
+  }
 }
 
 void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
   const Duration on_previous{reply.own().within_ns()};
   if (on_previous > 0s) grants_.add(reply, request_sent, reply.previous(), on_previous);
   grants_.add(reply, request_sent, reply.own().snapshot(), kLease);
-
-  const auto granted = switches_.find(reply.own().snapshot());
-  if (reply.store_stopped_for() == 0 || granted == switches_.end() || granted->first < reply.store_stopped_for())
-    return;
-  const auto borrow = [&](const pb::VoterGroup& group, SnapshotId id, Duration length) {
-    for (const pb::Voter& named : group.voters()) {
-      if (named.url() != reply.sender().url() || named.life() == 0) continue;
-      pb::Note borrowed = reply;
-      borrowed.mutable_sender()->set_life(named.life());
-      grants_.add(borrowed, request_sent, id, length);
-    }
-  };
-  const pb::VoterGroup& voters = current_group(granted->second, false);
-  borrow(voters, granted->first, kLease);
-
-  // A switch that names the lenders at the same URLs waits for one of every majority of them.
-  const auto previous = switches_.find(reply.previous());
-  if (on_previous <= 0s || previous == switches_.end() || previous->first < reply.store_stopped_for()) return;
-  const pb::VoterGroup& earlier = current_group(previous->second, false);
-  if (names(voters, reply.sender().life()) && has_same_urls(voters, earlier))
-    borrow(earlier, previous->first, on_previous);
 }
 
 void Leases::set_store_stopped(SnapshotId missing, Instant now) {
@@ -117,14 +136,7 @@ void Leases::set_store_stopped(SnapshotId missing, Instant now) {
   missing_ = missing == 0 || missing > target_ ? missing : std::max({newest(), witnessed_, SnapshotId{1}});
   const bool is_stopped = missing != 0;
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
-  if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;
   if (!is_stopped) targets_in_stop_.clear();
-}
-
-void Leases::keep_lending(Instant now) {
-  missing_ = std::max(missing_, witnessed_);
-  borrowed_until_ = now + kNewsSpreadIn;
-  targets_in_stop_.clear();
 }
 
 void Leases::note_witnessed(const std::string& url, SnapshotId id) {
@@ -132,11 +144,9 @@ void Leases::note_witnessed(const std::string& url, SnapshotId id) {
   if (heard == targets_in_stop_.end() || heard->second < id) witnessed_ = std::max(witnessed_, id);
 }
 
-bool Leases::lends_grants(Instant now) const { return is_member_ && stopped_since_ <= now - kNewsSpreadIn; }
-
 void Leases::hear(const pb::Note& note, Instant now) {
-  if (lends_grants(now) && !note.has_witnessed()) targets_in_stop_[note.sender().url()] = note.target();
-  if (note.store_stopped_for() != 0) borrowed_until_ = now + kNewsSpreadIn;
+  if (is_member_ && stopped_since_ <= now - kNewsSpreadIn && !note.has_witnessed())
+    targets_in_stop_[note.sender().url()] = note.target();
   of_life_[note.sender().life()].add(note.own(), now);
   if (note.is_member()) {
     pb::Clearance for_earlier_lives = note.own();
@@ -167,6 +177,7 @@ void Leases::begin(const pb::Switch& to, Instant now) {
 }
 
 void Leases::note_committed(const pb::Electorate& electorate, Instant now) {
+  may_keep_vote_ = may_keep_vote_ || electorate.keeps_votes();
   if (!is_query_node_) retirements_.retire_before(electorate.sitting(), now);
   for (const uint64_t life : electorate.gone()) departures_.add(life, now);
   for (const uint64_t life : electorate.left()) departures_.add_left(life, now);
@@ -219,10 +230,13 @@ bool Leases::have_other_ingest_voters(SnapshotId one, SnapshotId other) const {
 // Grants on the snapshot before go on up to one instant, so that all nodes' leases on it end together. If its ingest
 // voters have just restarted, holders may have yet to turn to the query voters.
 void Leases::stop_granting_before(SnapshotId id, Instant now) {
-  if (id <= granting_) return;
-  previous_ = std::exchange(granting_, id);
-  if (granted_until_ > now || (is_query_node_ && have_other_ingest_voters(previous_, id))) older_until_ = now + kLease;
-  of_life_[self_.life()].add(id, std::max(older_until_, now));
+  if (id > granting_) {
+    previous_ = std::exchange(granting_, id);
+    if (granted_until_ > now || (is_query_node_ && have_other_ingest_voters(previous_, id)))
+      older_until_ = now + kLease;
+  }
+  if (!has_promised()) return;
+  of_life_[self_.life()].add(granting_, std::max(older_until_, now));
   of_life_[self_.life()].trim(now);
 }
 

@@ -12,7 +12,11 @@
 // A query node grants only while it has a *seat*, which the ingest nodes must keep confirming (seats.h).
 //
 // Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
-// late or repeated, and any node can finish a switch that another began. A *life* is one run of a node's process.
+// late or repeated, and any node can finish a switch that another began.
+//
+// Manifests name each voter by its *life*, which a restart in the same folder *resumes*. No life grants below what it has
+// promised in any of its runs. An ingest node's disk has each promise before it is told (vote_keeper.h). A query node
+// promises only after most ingest nodes have, so their next grants show how far it can have got.
 #pragma once
 
 #include <map>
@@ -22,14 +26,34 @@
 #include "snapshot/service/departures.h"
 #include "snapshot/service/seats.h"
 #include "snapshot/service/timetable.h"
+#include "snapshot/service/vote.h"
 
 namespace kestrel::snapshot {
 
 using timers::kLease;
+// Within this a node has heard of any switch that is under way, and its peers' next notes have come.
+constexpr Duration kNewsSpreadIn = 2 * kLease;
 
 class Leases {
  public:
+  static constexpr Vote kAnyPromise{.snapshot = UINT64_MAX, .sitting = UINT64_MAX};
+
   Leases(pb::Voter self, bool is_query_node, Instant now);
+
+  // Call it first, if an earlier process had this life. It then grants nothing while it is *resuming*, which an ingest
+  // node must be told to end.
+  void resume(const Vote& vote, Instant now);
+  bool is_resuming() const { return is_resuming_; }
+  void end_resuming() { is_resuming_ = false; }
+  // The last life is then gone.
+  void begin_life(uint64_t life, Instant now);
+  // The snapshot and the sitting that the disk must have before this node may say all that it knows.
+  Vote vote() const;
+  void promise_up_to(const Vote& saved, Instant now);
+  // Whether a committed manifest says that votes are kept.
+  bool may_keep_vote() const { return may_keep_vote_; }
+  // As in the note.
+  bool may_have_forgotten() const { return !is_query_node_ && (is_resuming_ || granting_ > newest()); }
 
   pb::Note request(Instant now) const;
   pb::Note reply_to(const pb::Note& request, Instant now);
@@ -50,20 +74,16 @@ class Leases {
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL. The epochs must be renewed before each reply.
   void set_member(bool is_member, Epochs epochs, Instant now);
-  // No snapshot that names the members' present lives can come into service while the store is stopped. So they grant
-  // in the place of the lives that are named, but nothing older than what may have been in service. 0 is no stop.
+  // A store that has lost snapshot `missing` was restored unseen, perhaps with its nodes' votes. So a resumed life grants
+  // nothing older than what may have been in service. 0 is no stop.
   void set_store_stopped(SnapshotId missing, Instant now);
-  bool lends_grants(Instant now) const;
-  // In place of set_store_stopped, to go on lending once the stop has ended.
-  void keep_lending(Instant now);
   // The query node at `url` was told to stage this before it restarted. So it may have served it, unless it was heard
   // to be still staging it when the store had stopped, after which no switch begins.
   void note_witnessed(const std::string& url, SnapshotId id);
-  // Whether such grants may still run. Only a switch that waits for the lenders may then begin.
-  bool has_borrowed_grants(Instant now) const { return now < borrowed_until_; }
 
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
+  bool is_query_node() const { return is_query_node_; }
   bool is_gone(const pb::Voter& voter) const { return departures_.known_since(voter.life()).has_value(); }
   bool has_left(const pb::Voter& voter) const { return departures_.has_left(voter.life()); }
   // Whether no lease rests on this former group of the electorate any more, or ever will.
@@ -79,9 +99,12 @@ class Leases {
   bool needs_query_nodes(Instant now) const;
 
  private:
+  bool has_promised() const { return is_query_node_ || granting_ <= most_promised_; }
+  bool may_grant(SnapshotId id, Instant now) const;
   bool has_seat_on(SnapshotId id, Instant now) const;
   void grant(pb::Note& reply, Instant now);
   void hold_grant(const pb::Note& reply, Instant request_sent);
+  void recall_promise(const pb::Note& reply, Instant request_sent, Instant now);
   void hear(const pb::Note& note, Instant now);
   void settle(Instant now);
   bool have_other_ingest_voters(SnapshotId one, SnapshotId other) const;
@@ -93,7 +116,7 @@ class Leases {
   void clear(Clearances& clearances, bool by_query_nodes);
   Instant lease_until(SnapshotId id, bool from_query_nodes_too) const;
 
-  const pb::Voter self_;
+  pb::Voter self_;
   const bool is_query_node_;
   SnapshotId target_ = 0;
   store::pb::Era target_era_;
@@ -118,11 +141,18 @@ class Leases {
   // By URL: the targets of the nodes that have told all that they know of switches during this stop.
   std::map<std::string, SnapshotId> targets_in_stop_;
   Instant stopped_since_ = Instant::max();
-  Instant borrowed_until_ = Instant::min();
   Instant counts_since_ = Instant::max();
   Instant stands_in_from_ = Instant::min();
   uint64_t epoch_ = 0;
   Epochs others_epochs_;
+  bool may_keep_vote_ = false;
+  bool has_resumed_ = false;
+  bool is_resuming_ = false;
+  // While a query node is resuming: the whole grants of the ingest nodes that count on it.
+  HeldGrants since_start_;
+  // No earlier run of this life has promised more.
+  SnapshotId least_granted_ = 0;
+  SnapshotId most_promised_ = UINT64_MAX;
   SnapshotId granting_ = 0;
   SnapshotId previous_ = 0;
   Instant older_until_;

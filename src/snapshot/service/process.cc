@@ -51,15 +51,17 @@ std::vector<uint64_t> ended_runs_in(int file) {
 
 }  // namespace
 
-ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data) {
+ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data, const std::filesystem::path& anchor) {
   voter_.set_name(name);
   voter_.set_url(url);
   voter_.set_knows_seats(true);
   claim_folder(data);
+  if (voter_.has_process()) votes_ = std::make_unique<VoteFiles>(voter_.process().claims(0), data, anchor);
 }
 
 ThisVoter::~ThisVoter() {
-  if (voter_.process().run() != 0) record_end();
+  if (votes_ && !votes_->finish()) record_end();
+  votes_.reset();
   close(lock_);
 }
 

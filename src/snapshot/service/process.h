@@ -5,20 +5,25 @@
 #include <string>
 
 #include "snapshot/service/service.pb.h"
+#include "snapshot/service/vote_files.h"
 
 namespace kestrel::snapshot {
 
 // This process as a voter. It locks the node's data folder while it lives, so that the next process to use that folder
-// can prove that this one has ended. Its destructor writes there that it has, which holds in any copy of the folder
-// too. So it must outlive all that grants.
+// can resume its life, or else prove that it has ended. Unless the vote is kept, its destructor writes there that it
+// has, which holds in any copy of the folder too. So it must outlive all that grants.
 class ThisVoter {
  public:
-  ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data);
+  // `anchor` is the path of the node's anchor, or empty.
+  ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
+ const std::filesystem::path& anchor = {});
   ThisVoter(const ThisVoter&) = delete;
   ~ThisVoter();
 
   // Its `life` is not set yet.
   const pb::Voter& voter() const { return voter_; }
+  // Null if the folder could not be locked.
+  VoteFiles* votes() const { return votes_.get(); }
 
  private:
   void claim_folder(const std::filesystem::path& data);
@@ -26,6 +31,7 @@ class ThisVoter {
 
   pb::Voter voter_;
   int lock_ = -1;
+  std::unique_ptr<VoteFiles> votes_;
 };
 
 // Whether `witness`, a voter in this process that holds all that it claims, can see for certain that the

@@ -48,12 +48,29 @@ void Seats::extend(SnapshotId sitting, Instant until) {
 }
 
 void Retirements::retire_before(SnapshotId sitting, Instant now) {
+  heard_ = std::max(heard_, sitting);
+  sitting = std::min(heard_, limit_);
   if (sitting <= sitting_) return;
   sitting_ = sitting;
   std::erase_if(of_life_,
                 [now](const auto& entry) { return entry.second.of(entry.second.newest()) < now - kReportsKeptFor; });
   of_life_[life_].add(sitting, std::max(own_until_, now));
   of_life_[life_].trim(now);
+}
+
+void Retirements::set_limit(SnapshotId sitting, Instant now) {
+  limit_ = sitting;
+  retire_before(heard_, now);
+}
+
+void Retirements::resume(SnapshotId sitting, Instant now) {
+  own_until_ = now + at_most(kSeat);
+  retire_before(sitting, now);
+}
+
+void Retirements::begin_life(uint64_t life) {
+  of_life_[life] = of_life_[life_];
+  life_ = life;
 }
 
 void Retirements::confirm(pb::Note& reply, Instant now) {

@@ -42,8 +42,15 @@ class Retirements {
 
   // All before it are retired. 0 until it has heard of one.
   SnapshotId sitting() const { return sitting_; }
+  // The newest that it has heard of, which is ahead of that one until the node's disk has it.
+  SnapshotId heard() const { return heard_; }
   // A committed manifest must name the sitting.
   void retire_before(SnapshotId sitting, Instant now);
+  // It goes on confirming this sitting, whatever it hears.
+  void set_limit(SnapshotId sitting, Instant now);
+  // For a life whose earlier process had retired no sitting from this one on, and may just have confirmed one.
+  void resume(SnapshotId sitting, Instant now);
+  void begin_life(uint64_t life);
   void confirm(pb::Note& reply, Instant now);
   // Whether it speaks for earlier lives at its URL. It takes those to have confirmed until it began to.
   void set_member(bool is_member, Instant now);
@@ -55,9 +62,11 @@ class Retirements {
   Instant confirmed_until(const pb::Voter& voter, SnapshotId sitting) const;
 
  private:
-  const uint64_t life_;
+  uint64_t life_;
   const std::string url_;
   SnapshotId sitting_ = 0;
+  SnapshotId heard_ = 0;
+  SnapshotId limit_ = UINT64_MAX;
   Instant own_until_ = Instant::min();
   // Instant::max() while it is no member.
   Instant earlier_lives_until_ = Instant::max();

@@ -19,10 +19,6 @@ constexpr Duration kRollCall = kLately + 2 * kRenewalPeriod;
 constexpr Duration kVotersGivenUpAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
-// Time to commit and stage a snapshot that names the members' present lives, and to switch to it.
-constexpr Duration kLentAfterStop = 15s;
-// A member that has answered so lately holds its switches back for longer than a grant that is lent now will last.
-constexpr Duration kLenderHeardWithin = kLease - kRenewalPeriod;
 // With no query node to take their place, the voters are retired after so long. New nodes then have less to wait.
 constexpr Duration kRetiredAfter = 5s;
 // The promise for a loss of every query node. It takes a manifest to retire them, and another to forget them.
@@ -45,11 +41,16 @@ tl::unexpected<Error> out_of_touch() {
 }  // namespace
 
 Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, const cluster::ViewSource& views,
-                   Hooks hooks)
+                   Hooks hooks, VoteDisk* votes)
     : views_(views),
       hooks_(std::move(hooks)),
       started_(loop.now()),
-      leases_(new_life(self, loop), false, started_),
+      leases_(start_leases(self, false, votes, loop)),
+      keeper_(loop, votes, leases_,
+              [this] {
+                contacts_.set_self(leases_.self());
+                if (leases_.newest() != 0) send_notes(urls_in(leases_.switches().rbegin()->second));
+              }),
       contacts_(leases_.self(), started_),
       wait_(started_),
       progressed_(started_),
@@ -86,8 +87,10 @@ Switcher::Status Switcher::status() const {
 
 void Switcher::resign() {
   scope_.post([this] {
+    const bool stays = std::ranges::count(hooks_.members(), leases_.self().url()) > 0 && !hooks_.is_changing_members();
+    if (stays && keeper_.is_kept()) return;
     has_resigned_ = true;
-    leases_.add_left(leases_.self().life(), scope_.now());
+    keeper_.resign();
     look_around();
   });
 }
@@ -97,23 +100,14 @@ void Switcher::ask_store() {
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
   const SnapshotId missing = hooks_.missing();
-  leases_.set_least_target(missing == 0 && hooks_.is_member() ? hooks_.least_target() : UINT64_MAX);
-  if (missing != 0) last_stopped_ = scope_.now();
-  if (missing == 0 && may_keep_lending()) return leases_.keep_lending(scope_.now());
+  const bool may_switch = missing == 0 && hooks_.is_member() && !keeper_.is_failing();
+  leases_.set_least_target(may_switch ? hooks_.least_target() : UINT64_MAX);
   leases_.set_store_stopped(missing, scope_.now());
-}
-
-// Below level 2 a member may be of 0.9.0, which holds no switch back.
-bool Switcher::may_keep_lending() const {
-  const Instant now = scope_.now();
-  if (!leases_.lends_grants(now) || now > last_stopped_ + kLentAfterStop) return false;
+  if (missing != 0 && !leases_.may_keep_vote()) held_back_until_ = scope_.now() + kNewsSpreadIn;
   const SnapshotPtr newest = hooks_.committed(0);
-  if (!newest || level_of(newest->manifest) < 2 || !keeps_members(*newest)) return false;
-  if (leases_.timetable(now).current.from > last_stopped_) return false;
-  return std::ranges::all_of(hooks_.members(), [&](const std::string& url) {
-    const pb::Voter* member = contacts_.voter_at(url);
-    return member != nullptr && contacts_.answered(*member) >= now - kLenderHeardWithin;
-  });
+  if (newest && hooks_.is_up_to_date())
+    keeper_.note_counted(hooks_.rebuilt_in(), counts_on(newest->manifest.electorate(), leases_.self().life()));
+  keeper_.tend();
 }
 
 void Switcher::tick() {
@@ -137,12 +131,9 @@ void Switcher::choose_target(const Timetable& table) {
   const SnapshotPtr aimed_at = committed(target);
   const bool awaits_expired_voters = newest && aimed_at && !can_switch_to(*aimed_at, now - kUnansweredAfter) &&
                                      can_switch_to(*newest, now - kUnansweredAfter);
-  const bool awaits_lenders = newest && aimed_at && target > leases_.newest() && leases_.has_borrowed_grants(now) &&
-                              !waits_for_lenders(*aimed_at, now - kUnansweredAfter) &&
-                              waits_for_lenders(*newest, now - kUnansweredAfter);
   const bool is_void = target > leases_.newest() && target < hooks_.least_target();
   const bool gives_up =
-      is_void || awaits_expired_voters || awaits_lenders || (target == wait_.target() && wait_.is_in_vain(now));
+      is_void || awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
   if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) &&
       hooks_.is_whole(newest->id()) && hooks_.is_up_to_date()) {
@@ -173,7 +164,7 @@ void Switcher::begin_if_enough_answer() {
   if (!roll_call_ || !hooks_.is_whole(wait_.target())) return;
   const Snapshot& target = *targets_.at(wait_.target());
   if (!can_switch_to(target, *roll_call_) || !do_members_allow(target.id(), *roll_call_)) return;
-  if (leases_.has_borrowed_grants(scope_.now()) && !waits_for_lenders(target, *roll_call_)) return;
+  if (scope_.now() < held_back_until_ || keeper_.is_failing()) return;
   pb::Switch to;
   to.set_snapshot(wait_.target());
   *to.mutable_electorate() = target.manifest.electorate();
@@ -209,6 +200,7 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
 }
 
 void Switcher::tell_store_of(const pb::Note& note) {
+  if (note.store_stopped_for() != 0) held_back_until_ = scope_.now() + kNewsSpreadIn;
   hooks_.hear_of(note.target(), note.target_era());
   hooks_.hear_of(note.newest().snapshot(), note.newest().era());
   const uint64_t cluster = hooks_.cluster();
@@ -227,6 +219,7 @@ void Switcher::tell_store_of(const pb::Note& note) {
 // Voters that hear of a switch together end their grants together, which keeps the doubt about its instant short.
 void Switcher::after_hearing() {
   begin_if_enough_answer();
+  keeper_.tend();
   const std::pair news{leases_.newest(), leases_.awaits_query_nodes()};
   if (news <= told_) return;
   told_ = news;
@@ -319,21 +312,6 @@ bool Switcher::do_members_allow(SnapshotId target, Instant since) const {
 bool Switcher::can_switch_to(const Snapshot& snapshot, Instant since) const {
   return std::ranges::all_of(groups_of(snapshot.manifest.electorate()),
                              [&](const pb::VoterGroup* group) { return can_stop(*group, since); });
-}
-
-// A voter that is gone would count as stopped, though its successor may lend.
-bool Switcher::waits_for_lenders(const Snapshot& snapshot, Instant since) const {
-  const pb::VoterGroup& group = current_group(snapshot.manifest.electorate(), false);
-  const auto runs = [&](const pb::Voter& voter) {
-    return !leases_.is_gone(voter) && contacts_.answered(voter) >= since;
-  };
-  return hooks_.is_member() && keeps_members(snapshot) && std::ranges::all_of(group.voters(), runs);
-}
-
-bool Switcher::keeps_members(const Snapshot& snapshot) const {
-  return std::ranges::all_of(leases_.switches(), [&](const auto& known) {
-    return has_same_urls(current_group(known.second, false), current_group(snapshot.manifest.electorate(), false));
-  });
 }
 
 bool Switcher::will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const {
@@ -451,13 +429,14 @@ void Switcher::update_status() {
     next.problem = "an operator said that it had stopped, so it gives no leases until it is restarted";
   }
   // A switch takes a lease, and most of the runs that vote on the snapshot in service hear of it as it begins.
-  const pb::VoterGroup witnesses = next.in_service && !next.is_stalled
-                                       ? current_group(next.in_service->manifest.electorate(), false)
-                                       : wanted_ingest_nodes({});
+  const bool moves_on = next.in_service && !next.is_stalled;
+  const pb::VoterGroup witnesses =
+      moves_on ? current_group(next.in_service->manifest.electorate(), false) : wanted_ingest_nodes({});
   // Notes tell only of the newest switch, so a node that was out of touch may have missed the one before.
   const bool may_have_missed_one = now >= next.sure_until && leases_.newest() > id && !next.is_stalled;
   const bool is_behind = may_have_missed_one || (newest ? newest->id() : 0) < id || witnesses.voters().empty();
-  next.sure_until = is_behind || !hooks_.is_member() ? Instant::min() : majority_answered(witnesses) + kLease;
+  next.sure_until = is_behind || !hooks_.is_member() ? Instant::min()
+ : (moves_on ? majority_informed(witnesses) : majority_answered(witnesses)) + kLease;
   next.switching_to = table.switching_to;
   next.target = table.target;
   next.coming.clear();
@@ -488,6 +467,14 @@ bool Switcher::is_unused(SnapshotId id) const {
 Instant Switcher::majority_answered(const pb::VoterGroup& ingest_nodes) const {
   const InstantOf answered = [this](const pb::Voter& voter) { return contacts_.answered(voter); };
   return std::min(scope_.now(), deciding_instant(ingest_nodes, answered));
+}
+
+Instant Switcher::majority_informed(const pb::VoterGroup& ingest_nodes) const {
+  const InstantOf informed = [this](const pb::Voter& voter) {
+    const bool is_self = voter.life() == leases_.self().life();
+    return is_self && leases_.may_have_forgotten() ? Instant::min() : contacts_.informed(voter);
+  };
+  return std::min(scope_.now(), deciding_instant(ingest_nodes, informed));
 }
 
 std::string Switcher::describe_lost_voters() const {

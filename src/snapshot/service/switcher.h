@@ -5,6 +5,7 @@
 
 #include "cluster/view_source.h"
 #include "snapshot/service/staging_wait.h"
+#include "snapshot/service/vote_keeper.h"
 #include "snapshot/service/voter_choice.h"
 
 namespace kestrel::snapshot {
@@ -48,6 +49,9 @@ class Switcher {
     std::function<SnapshotId()> missing = [] { return 0; };
     // Earlier snapshots may lack what has been brought back after a stop. No switch to one begins.
     std::function<SnapshotId()> least_target = [] { return 0; };
+    // As in store::ReplicaStatus.
+    std::function<uint64_t()> rebuilt_in = [] { return 0; };
+    std::function<bool()> is_changing_members = [] { return false; };
   };
 
   struct Status {
@@ -80,20 +84,20 @@ class Switcher {
     std::string problem;
   };
 
-  // Borrows `views`.
-  Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, const cluster::ViewSource& views, Hooks hooks);
+  // Borrows `views`, and `votes`, which may be null.
+  Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, const cluster::ViewSource& views, Hooks hooks,
+           VoteDisk* votes = nullptr);
 
   // Names the voters in a manifest that is about to be committed. It must hold the electorate of those before it.
   void enrol(pb::Manifest& manifest) const {
     *manifest.mutable_electorate() = next_electorate(manifest, manifest.id());
   }
   Status status() const;
-  // For a node that is leaving. It stops granting for good, and says so.
+  // For a node that is leaving. It stops granting for good and says so, unless it stays a member and keeps its vote.
   void resign();
 
  private:
   void ask_store();
-  bool may_keep_lending() const;
   void tick();
   void choose_target(const Timetable& table);
   void await_staging();
@@ -116,10 +120,6 @@ class Switcher {
   // that a majority has recorded, even if this node was paused throughout.
   bool do_members_allow(SnapshotId target, Instant since) const;
   bool can_switch_to(const Snapshot& snapshot, Instant since) const;
-  // Whether a switch to it would wait for all grants that are lent, by the answers since then.
-  bool waits_for_lenders(const Snapshot& snapshot, Instant since) const;
-  // Whether its ingest voters have the URLs of those of every known switch.
-  bool keeps_members(const Snapshot& snapshot) const;
   bool will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const;
 
   // That of snapshot `id`, if it has the manifest's level and follows its electorate.
@@ -137,6 +137,8 @@ class Switcher {
   bool is_unused(SnapshotId id) const;
   // The last instant after which most of these ingest nodes have answered.
   Instant majority_answered(const pb::VoterGroup& ingest_nodes) const;
+  // The same, but only with replies that have all that their senders' lives have heard of switches.
+  Instant majority_informed(const pb::VoterGroup& ingest_nodes) const;
   // For an operator, if no newer snapshot can come into service for voters that do not answer. Else empty.
   std::string describe_lost_voters() const;
 
@@ -144,6 +146,7 @@ class Switcher {
   const Hooks hooks_;
   const Instant started_;
   Leases leases_;
+  VoteKeeper keeper_;
   SnapshotId foreign_ = 0;
   Contacts contacts_;
   QueryNodes query_nodes_;
@@ -164,7 +167,8 @@ class Switcher {
   // When this node last knew of no snapshot that was not in service, or of a switch.
   Instant progressed_;
   Instant last_stalled_ = Instant::min();
-  Instant last_stopped_ = Instant::min();
+  // Until then members of 0.10.0 may give grants for which a switch would not wait.
+  Instant held_back_until_ = Instant::min();
   bool has_resigned_ = false;
 
   mutable std::mutex mutex_;

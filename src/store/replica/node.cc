@@ -246,6 +246,7 @@ net::Task<> Node::join(uint64_t epoch) {
   // A lone node has nobody to catch up from.
   const bool is_lone = roster_.membership().all_voters() == Members{roster_.self()};
   const bool is_lone_copy = is_lone && roster_.copied();
+  if (!roster_.trusted()) roster_.note_rebuilt_in(epoch);
   if (is_lone) roster_.trust();
   roster_.begin_epoch(epoch);
   if (is_lone_copy) roster_.note_restore(catalog_.newest_id());

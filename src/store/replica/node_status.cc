@@ -90,6 +90,8 @@ void Node::report_status() {
       .members = urls_of(roster_.membership().everyone()),
       .voters = urls_of(roster_.membership().all_voters()),
       .epochs = epochs(),
+      .rebuilt_in = roster_.rebuilt_in(),
+      .is_changing_members = !roster_.membership().next_voters.empty(),
       .backlog = logs_.backlog(),
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),

@@ -99,6 +99,9 @@ class Roster {
   // A disk can go back only between two starts of its node. Until this holds, the store has lost nothing.
   bool has_seen_restart() const;
   void begin_epoch(uint64_t epoch);
+  // As in ReplicaStatus. Note it before the disk is trusted.
+  uint64_t rebuilt_in() const { return footing_.rebuilt_in(); }
+  void note_rebuilt_in(uint64_t epoch) { footing_.set_rebuilt_in(epoch); }
   void note_heard_by_all() { starts_[self_.id].note_heard_by_all(epoch()); }
   // Of this node's own log, for this start.
   void set_cutoff(Position last);
