@@ -1,6 +1,6 @@
 # A stopped store refused every plain call after a minute
 
-Status: fixed. Found by a tester (a model) while testing 0.9.0.
+Status: fixed, and now by [votes that outlast a restart](../lasting-votes.md) in place of the fix below. Found by a tester (a model) while testing 0.9.0.
 
 **Seen.** After a volume was restored, the store stopped. From 60 s on all calls with no floor got 503, for lack of a lease.
 

@@ -1,6 +1,6 @@
 # Plain calls are refused as a stopped store goes on
 
-Status: fixed where every ingest node is up. Found by a tester (a model).
+Status: fixed from feature level 3 on by [votes that outlast a restart](../lasting-votes.md), which replace the lending below. Found by a tester (a model).
 
 **Seen.** A store had been stopped for 66 s when the third node returned. The query node had no lease for 2.9 s.
 
@@ -14,6 +14,6 @@ Status: fixed where every ingest node is up. Found by a tester (a model).
 It stays open if a member is down or has changed, as when a loss is accepted, and below feature level 2. A silent member may have a successor that lends.
 
 **Tests.** `SeatStory.LeasesLastWhileAStoreThatWasLongStoppedGoesOn`, and `EndOfAStop.TurnsNoAnswerBackAmidFaults`, which passed 358 seeds and fails 4 of its 16 without the first rule.
-On real processes, calls were refused for 3 s before the fix, and none in three runs after it. `SeatStory.LeasesLastWhileItGoesOnWithAMemberDown` is the expected failure.
+On real processes, calls were refused for 3 s before the fix, and none in three runs after it. `SeatStory.LeasesLastWhileItGoesOnWithAMemberDown` was the expected failure, and now passes.
 
 **Cost.** The first switch waits for a snapshot that names the members' present lives. If none comes, it waits 18 s, not 3, with the same refusals at the end.

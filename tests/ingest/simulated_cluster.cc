@@ -89,8 +89,9 @@ struct SimulatedCluster::IngestNode {
                  .restarts_cautiously = cluster.restarts_cautiously}),
         workers(machine, cluster),
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::INGEST)),
+        votes(cluster.world, cluster.votes[machine.url()]),
         pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
-                 {machine.url(), cluster.ingest_urls_, cluster.period_}) {
+                 {.self_url = machine.url(), .ingest_urls = cluster.ingest_urls_, .snapshot_period = cluster.period_, .votes = &votes}) {
     maps.add(next_map());
     maps.add(shorter_map());
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
@@ -103,6 +104,7 @@ struct SimulatedCluster::IngestNode {
   SimulatedWorkers workers;
   cluster::Directory directory;
   cluster::ViewSource views;
+  simulation::SimulatedVoteDisk votes;
   Pipeline pipeline;
 };
 

@@ -9,6 +9,7 @@
 #include "ingest/workers.h"
 #include "map/map.h"
 #include "simulation/world/faulty_disk.h"
+#include "simulation/world/vote_copies.h"
 #include "snapshot/service/witnessed_orders.h"
 #include "store/replica.h"
 
@@ -138,6 +139,8 @@ class SimulatedCluster {
     snapshot::WitnessedOrders orders;
   };
   std::deque<QueryFolder> query_folders;
+  // By an ingest node's URL. They stay when its disk is replaced, so only the store can tell that it has been.
+  std::map<std::string, simulation::VoteCopies> votes;
   Traffic drivers;
   // As many more.
   Traffic riders{.sending = false};

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <future>
+
 #include "support/temp_dir.h"
 
 namespace kestrel::snapshot {
@@ -61,6 +64,84 @@ TEST_F(EndOfAVoter, FollowsFromAnUpgrade) {
   EXPECT_FALSE(has_ended(old, first->voter()));
   old.mutable_process()->set_pid(7);
   EXPECT_TRUE(has_ended(old, first->voter()));
+}
+
+class KeptVote : public testing::Test {
+ protected:
+  ThisVoter start() const { return {"i", "http://i:1", data, anchor}; }
+  // In a process of its own.
+  void save(const Vote& vote) const {
+    const ThisVoter node = start();
+    std::promise<bool> saved;
+    node.votes()->save(vote, thread.loop(), [&](bool is_saved) { saved.set_value(is_saved); });
+    EXPECT_TRUE(saved.get_future().get());
+  }
+  Vote found() const { return start().votes()->found(); }
+  // Gives a function that puts the file's present bytes back.
+  static auto back_up(const std::filesystem::path& file) {
+    std::ifstream in{file};
+    return [file, bytes = std::string{std::istreambuf_iterator<char>{in}, {}}] { std::ofstream{file} << bytes; };
+  }
+
+  test::TempDir folder;
+  const std::filesystem::path data = folder.path() / "data";
+  const std::filesystem::path anchor = folder.path() / "anchors/i";
+  const std::array<std::filesystem::path, 2> files{data / "vote", folder.path() / "anchors/i.vote"};
+  const Vote early{7, 100, 90, 5};
+  const Vote late{7, 200, 190, 5};
+  net::LoopThread thread{"test"};
+};
+
+TEST_F(KeptVote, OutlastsTheRestoreOfEitherVolume) {
+  for (const std::filesystem::path& file : files) {
+    save(early);
+    const auto restore = back_up(file);
+    save(late);
+    restore();
+    EXPECT_EQ(found(), late);
+  }
+}
+
+TEST_F(KeptVote, IsNotBroughtBackByEitherOnceItIsErased) {
+  for (const std::filesystem::path& file : files) {
+    save(early);
+    const auto restore = back_up(file);
+    save({});
+    restore();
+    EXPECT_EQ(found(), Vote{});
+  }
+}
+
+TEST_F(KeptVote, IsLostForGoodOnceAProcessHasRunWithoutEitherFile) {
+  for (const std::filesystem::path& file : files) {
+    save(early);
+    const auto restore = back_up(file);
+    std::ofstream{file} << "Something else";
+    EXPECT_EQ(found(), Vote{});
+    restore();
+    EXPECT_EQ(found(), Vote{});
+  }
+}
+
+TEST_F(KeptVote, IsLostWithTheAnchorsOptionOrTheUrl) {
+  save(early);
+  EXPECT_EQ(ThisVoter("i", "http://i:1", data).votes()->found(), Vote{});
+  EXPECT_EQ(found(), Vote{});
+  save(early);
+  EXPECT_EQ(ThisVoter("i", "http://elsewhere:1", data, anchor).votes()->found(), Vote{});
+  EXPECT_EQ(found(), Vote{});
+}
+
+TEST_F(KeptVote, IsNeitherResumedNorEndedByACopyOfItsFolder) {
+  save(early);
+  pb::Voter named = start().voter();
+  named.set_life(early.life);
+  std::filesystem::copy(data, folder.path() / "copy");
+  std::filesystem::copy(files[1], folder.path() / "other.vote");
+  const ThisVoter copy{"i", "http://i:1", folder.path() / "copy", folder.path() / "other"};
+  EXPECT_EQ(copy.votes()->found(), Vote{});
+  EXPECT_FALSE(has_ended(named, copy.voter()));
+  EXPECT_EQ(found(), early);
 }
 
 }  // namespace
