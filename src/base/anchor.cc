@@ -27,7 +27,7 @@ struct AnchorSector {
   uint64_t checksum = 0;
   std::array<uint64_t, 56> zeros{};
 };
-static_assert(sizeof(AnchorSector) == 512);
+static_assert(sizeof(AnchorSector) == AnchorFile::kBytes);
 
 std::filesystem::path resolved(const std::filesystem::path& path) {
   std::error_code unreadable;

@@ -43,6 +43,8 @@ struct AnchorFacts {
 // One thread may read and write while another syncs.
 class AnchorFile {
  public:
+  static constexpr size_t kBytes = 512;
+
   // Makes the file and its folders if they are missing, and locks it. Throws a Failure if it cannot, if the file lies
   // in `data`, or if it is some other kind of file. With no `data` it may lie anywhere.
   explicit AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data = {});

@@ -123,6 +123,13 @@ TEST_F(KeptVote, IsLostForGoodOnceAProcessHasRunWithoutEitherFile) {
   }
 }
 
+TEST_F(KeptVote, IsKeptAgainAfterAFileWasCutShort) {
+  save(early);
+  std::filesystem::resize_file(files[0], 100);
+  save(late);
+  EXPECT_EQ(found(), late);
+}
+
 TEST_F(KeptVote, IsLostWithTheAnchorsOptionOrTheUrl) {
   save(early);
   EXPECT_EQ(ThisVoter("i", "http://i:1", data).votes()->found(), Vote{});

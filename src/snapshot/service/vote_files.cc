@@ -9,6 +9,8 @@ VoteFiles::VoteFiles(uint64_t claim, const std::filesystem::path& data, const st
   std::vector paths{data / "vote"};
   if (!anchor.empty()) paths.emplace_back(anchor.string() + ".vote");
   for (const std::filesystem::path& path : paths) {
+    std::error_code is_missing;
+    if (std::filesystem::file_size(path, is_missing) != AnchorFile::kBytes) std::filesystem::remove(path, is_missing);
     try {
       files_.push_back(std::make_unique<AnchorFile>(path));
     } catch (const Failure& failure) {
