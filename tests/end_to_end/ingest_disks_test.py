@@ -32,6 +32,11 @@ class Disks(Nodes):
         runs = (match[1] for match in re.finditer(rb"(?s)(.{%d})\1{45}" % PACKED_FIX_BYTES, self.stored(name)))
         return 2 * next(run for run in runs if len(set(run)) > 4)
 
+    def trip_ms_if_all_slow(self):
+        """A region whose owner has just changed may get the override a snapshot after the others."""
+        route = self.ask("q0", "Route", {"points": self.points})
+        return "durationMs" in route and route["distanceM"] / route["durationMs"] * 3600 <= 3.01 and route["durationMs"]
+
     def lose_an_override(self, query_node_too=False):
         """Leaves i1 and i2 running, and stopped. Returns a trip's time without the override, and with it."""
         self.found(("i0", "i1", "i2"), "q0")
@@ -40,7 +45,7 @@ class Disks(Nodes):
         restore = self.snapshot_volume("i1")
         self.start("i1")
         self.slow_all_roads("i1")
-        slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
+        slow = wait_for("slow roads", self.trip_ms_if_all_slow)
         self.await_snapshot_of_a_new_batch("i0")
         self.forgotten = {"receipt": self.push("i1")}
         self.kill("i0", "i1", *["q0"] * query_node_too)

@@ -91,7 +91,10 @@ struct SimulatedCluster::IngestNode {
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::INGEST)),
         votes(cluster.world, cluster.votes[machine.url()]),
         pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
-                 {.self_url = machine.url(), .ingest_urls = cluster.ingest_urls_, .snapshot_period = cluster.period_, .votes = &votes}) {
+                 {.self_url = machine.url(),
+                  .ingest_urls = cluster.ingest_urls_,
+                  .snapshot_period = cluster.period_,
+                  .votes = &votes}) {
     maps.add(next_map());
     maps.add(shorter_map());
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });

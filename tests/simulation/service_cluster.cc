@@ -88,7 +88,8 @@ struct ServiceCluster::QueryNode {
         voter(cluster.voter_on(machine)),
         votes(machine, cluster, voter),
         lease(
-            machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed, {}, votes.disk()),
+            machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed, {},
+            votes.disk()),
         reader(lease),
         scope(machine) {
     lease.on_change([&](const Timetable& table) {

@@ -198,29 +198,5 @@ TEST_P(VoteStory, SnapshotsMoveOnThoughOneNodeCannotSaveItsVote) {
   EXPECT_TRUE(moves_on(query[0]));
 }
 
-// The others cannot have retired the sitting without the first, which then restarts among those who have not heard.
-TEST_P(VoteStory, ARestartedMemberConfirmsNoSeatThatItHadRetired) {
-  Machine* fresh = cluster.add_query_node();
-  cluster.commits_across_cuts = false;
-  const Machines behind{ingest[2], query[0], query[1], query[2]};
-  cluster.host(*ingest[0]).on_disk = cluster.newest();
-  for (const Machine* node : behind) cluster.host(*node).staging_time = 1h;
-  cluster.host(*fresh).lost_up_to = UINT64_MAX;
-  cluster.part(behind);
-  world.run_for(snapshot::kSeat + 20s);
-  ingest[0]->cut_power();
-  for (const Machine* node : ingest) cluster.host(*node).lags = true;
-  world.run_for(100ms);
-  cluster.join(cluster.everyone());
-  cluster.part({ingest[1], fresh});
-  ingest[0]->start();
-  world.run_for(5s);
-  ASSERT_FALSE(has_lapsed(query[0]));
-  cluster.join(cluster.everyone());
-  cluster.part(query);
-  world.run_for(2s);
-  EXPECT_EQ(cluster.sure_share({query[0]}, 10s), 0);
-}
-
 }  // namespace
 }  // namespace kestrel::simulation

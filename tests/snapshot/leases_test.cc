@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "snapshot/service/contacts.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -150,6 +152,53 @@ TEST_F(ReusedIngestUrl, TheNodeThatWasReplacedConfirmsNoSeat) {
   now += 5s;
   witness.set_member(true, later_epochs, now);
   EXPECT_EQ(renew(), first_end);
+}
+
+// Its last process had promised snapshot 9 and sitting 8, and all that it hears now is older.
+class ResumedLife : public testing::Test {
+ protected:
+  ResumedLife() {
+    member.resume({.life = 1, .snapshot = 9, .sitting = 8}, now);
+    member.end_resuming();
+    hear_of(5);
+  }
+
+  void hear_of(SnapshotId id) {
+    pb::Switch to;
+    to.set_snapshot(id);
+    to.mutable_electorate()->set_sitting(id);
+    *to.mutable_electorate()->add_current()->add_voters() = member.self();
+    member.begin(to, now);
+  }
+  pb::Note reply() { return member.reply_to(holder.request(now), now); }
+
+  const Instant now{1h};
+  Leases member{voter("a", 1), false, now};
+  Leases holder{voter("q", 2), true, now};
+};
+
+TEST_F(ResumedLife, GrantsAndConfirmsNothingBeforeItsPromises) {
+  const pb::Note note = reply();
+  ASSERT_TRUE(note.grants());
+  EXPECT_EQ(note.own().snapshot(), 9);
+  EXPECT_EQ(note.previous(), 9);
+  EXPECT_EQ(note.confirms(), 8);
+}
+
+TEST_F(ResumedLife, RetiresNoSittingUntilItsDiskHasThat) {
+  hear_of(12);
+  EXPECT_EQ(member.sitting(), 8);
+  member.promise_up_to(member.vote(), now);
+  EXPECT_EQ(reply().confirms(), 12);
+}
+
+TEST_F(ResumedLife, MakesNoOtherNodeSureOfAnOlderSnapshot) {
+  Contacts contacts{voter("b", 3), now};
+  contacts.hear_reply(reply(), now, now);
+  EXPECT_EQ(contacts.informed(member.self()), Instant::min());
+  hear_of(9);
+  contacts.hear_reply(reply(), now, now);
+  EXPECT_EQ(contacts.informed(member.self()), now);
 }
 
 }  // namespace

@@ -14,9 +14,9 @@
 // Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
 // late or repeated, and any node can finish a switch that another began.
 //
-// Manifests name each voter by its *life*, which a restart in the same folder *resumes*. No life grants below what it has
-// promised in any of its runs. An ingest node's disk has each promise before it is told (vote_keeper.h). A query node
-// promises only after most ingest nodes have, so their next grants show how far it can have got.
+// Manifests name each voter by its *life*, which a restart in the same folder *resumes*. No life grants below what it
+// has promised in any of its runs. An ingest node's disk has each promise before it is told (vote_keeper.h). A query
+// node promises only after most ingest nodes have, so their next grants show how far it can have got.
 #pragma once
 
 #include <map>
@@ -74,8 +74,8 @@ class Leases {
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL. The epochs must be renewed before each reply.
   void set_member(bool is_member, Epochs epochs, Instant now);
-  // A store that has lost snapshot `missing` was restored unseen, perhaps with its nodes' votes. So a resumed life grants
-  // nothing older than what may have been in service. 0 is no stop.
+  // A store that has lost snapshot `missing` was restored unseen, perhaps with its nodes' votes. So a resumed life
+  // grants nothing older than what may have been in service. 0 is no stop.
   void set_store_stopped(SnapshotId missing, Instant now);
   // The query node at `url` was told to stage this before it restarted. So it may have served it, unless it was heard
   // to be still staging it when the store had stopped, after which no switch begins.

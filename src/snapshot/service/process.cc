@@ -51,7 +51,8 @@ std::vector<uint64_t> ended_runs_in(int file) {
 
 }  // namespace
 
-ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data, const std::filesystem::path& anchor) {
+ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
+                     const std::filesystem::path& anchor) {
   voter_.set_name(name);
   voter_.set_url(url);
   voter_.set_knows_seats(true);

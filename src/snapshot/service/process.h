@@ -16,7 +16,7 @@ class ThisVoter {
  public:
   // `anchor` is the path of the node's anchor, or empty.
   ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
- const std::filesystem::path& anchor = {});
+            const std::filesystem::path& anchor = {});
   ThisVoter(const ThisVoter&) = delete;
   ~ThisVoter();
 

@@ -132,8 +132,7 @@ void Switcher::choose_target(const Timetable& table) {
   const bool awaits_expired_voters = newest && aimed_at && !can_switch_to(*aimed_at, now - kUnansweredAfter) &&
                                      can_switch_to(*newest, now - kUnansweredAfter);
   const bool is_void = target > leases_.newest() && target < hooks_.least_target();
-  const bool gives_up =
-      is_void || awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
+  const bool gives_up = is_void || awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
   if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) &&
       hooks_.is_whole(newest->id()) && hooks_.is_up_to_date()) {
@@ -435,8 +434,9 @@ void Switcher::update_status() {
   // Notes tell only of the newest switch, so a node that was out of touch may have missed the one before.
   const bool may_have_missed_one = now >= next.sure_until && leases_.newest() > id && !next.is_stalled;
   const bool is_behind = may_have_missed_one || (newest ? newest->id() : 0) < id || witnesses.voters().empty();
-  next.sure_until = is_behind || !hooks_.is_member() ? Instant::min()
- : (moves_on ? majority_informed(witnesses) : majority_answered(witnesses)) + kLease;
+  next.sure_until = is_behind || !hooks_.is_member()
+                        ? Instant::min()
+                        : (moves_on ? majority_informed(witnesses) : majority_answered(witnesses)) + kLease;
   next.switching_to = table.switching_to;
   next.target = table.target;
   next.coming.clear();

@@ -70,7 +70,7 @@ void VoteKeeper::note_saved(const Vote& vote) {
 
 void VoteKeeper::note_counted(uint64_t rebuilt_in, bool is_named) {
   if (leases_.is_resuming() && life_ == leases_.self().life()) {
-    is_named && rebuilt_in == rebuilt_in_ ? leases_.end_resuming() : replace_life();
+    is_named&& rebuilt_in == rebuilt_in_ ? leases_.end_resuming() : replace_life();
   }
   if (!is_resigning_) rebuilt_in_ = rebuilt_in;
 }
