@@ -53,11 +53,11 @@ And in a stopped store, whose disks were restored unseen, a resumed life grants 
 ## How it is tested
 
 `VotesUnderFaults` splits the cluster, lets one side switch, and has nodes change sides as they restart. It has kills, power cuts, SIGTERM, restores of either volume, stand-in machines, slow and failing syncs, drift and steps of the calendar.
-The judge compares the true times at which any node could answer from each snapshot, and shares no code with the leases. @SEEDS@
+The judge compares the true times at which any node could answer from each snapshot, and shares no code with the leases. It passed 174 seeds.
 
 | Planted bug | Seeds of 16 that catch it |
 |---|---|
-| Votes are not synced; both copies are restored; a rebuild goes unseen | @PLANTED@ |
+| Votes are not synced; both copies are restored; a rebuild goes unseen | 14; 5; 3 |
 | A query node forgets how far it had got, or does not ask | 2; 9 |
 | An ingest node grants the snapshot before its promise, or forgets the promise | 10; 13 |
 | It promises before its disk has that | 3 |
@@ -71,7 +71,12 @@ The check excused 634 misses there because no core was idle. That is no substitu
 
 A town of 500 drivers sends ten batches a second to the default `kestrel up`. These are the bytes that the kernel counts as written by all its nodes, in GB a day.
 
-@WRITES@
+| Three runs of 20 s each, in turn | All nodes | Of which votes |
+|---|---|---|
+| Before | 25.5, 23.9, 25.6 | None |
+| With kept votes and the paced anchor | 20.6, 21.5, 20.6 | 0.21 |
+
+One run with kept votes alone gave 25.4.
 
 The anchor was synced five times a second under any feed, at a page each time. It now is so only after rare writes or 64 KiB, and otherwise every 5 s. So under a steady trickle, a power cut can hide a restored volume that lacks only the last 5 s of batches, where that was 0.2 s. Orders are not affected.
 What stands in the way of 3 GB is the log: each acknowledged batch syncs at least a page on each of three nodes, which is 10.6 GB a day at this rate.
