@@ -53,7 +53,7 @@ And in a stopped store, whose disks were restored unseen, a resumed life grants 
 ## How it is tested
 
 `VotesUnderFaults` splits the cluster, lets one side switch, and has nodes change sides as they restart. It has kills, power cuts, SIGTERM, restores of either volume, stand-in machines, slow and failing syncs, drift and steps of the calendar.
-The judge compares the true times at which any node could answer from each snapshot, and shares no code with the leases. It passed 174 seeds.
+The judge compares the true times at which any node could answer from each snapshot, and shares no code with the leases. It passed 424 seeds, and the older `ServiceUnderFaults` passed 36.
 
 | Planted bug | Seeds of 16 that catch it |
 |---|---|
