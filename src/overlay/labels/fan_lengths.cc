@@ -2,17 +2,227 @@
 
 #include <algorithm>
 
-#include "overlay/search/odometer.h"
+#include "overlay/labels/hub_walker.h"
 
-namespace kestrel::overlay {
+#include "base/dispatch.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "overlay/labels/fan_lengths.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "overlay/labels/last_block.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 namespace {
 
-constexpr uint64_t kUntold = PathTree::kUntold;
+using Foot = LabelFan::Foot;
+using Group = LabelFan::Group;
+
+HWY_INLINE Vector labels_at(const uint8_t* first, Vector offsets) {
+  const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(first), hn::BitCast(kSignedTag, offsets));
+  return hn::And(words, hn::Set(kTag, kFar));
+}
+
+class FanMeter {
+ public:
+  FanMeter(const map::Map& map, LabelFan& fan)
+      : map_(map), fan_(fan), labels_(*fan.labels), target_(fan.targets[0]), last_block_(map, fan) {}
+
+  [[gnu::flatten]] void measure(std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
+    expect_lengths();
+    for (const Group& group : fan_.groups) {
+      const size_t first_trail = to_hubs_.size();
+      for (const Foot& foot : group.feet) {
+        if (times[foot.source] == kNoPath) continue;
+        lengths_cm[foot.source] = PathTree::kUnmeasured;
+        for_each_sum(foot.times, group.times, group.block->boundary[kExits], times[foot.source],
+                     [&](uint32_t exit) HWY_ATTR { start(group, foot, exit, first_trail); });
+      }
+    }
+    if (!from_hubs_.empty()) last_block_.expect_entries();
+    last_block_.add_feet(times);
+    follow_trails();
+    last_block_.walk();
+
+    for (const auto& [trail, length] : hops_) trail->length_cm = add_lengths(trail->length_cm, length_at(length));
+    for (Trail& trail : from_hubs_) finish(trail, [this](uint32_t entry) HWY_ATTR { return last_block_.length_of(entry); });
+    for (Trail& trail : to_hubs_) finish(trail, [this](uint32_t onwards) { return from_hubs_[onwards].length_cm; });
+    last_block_.measure_feet(lengths_cm);
+    for (const auto& [foot, lengths, trail] : starts_) {
+      const uint64_t in_block_cm = add_lengths(length_at(lengths[0]), length_at(lengths[1]));
+      const uint64_t from_head_cm = add_lengths(in_block_cm, to_hubs_[trail].length_cm);
+      PathTree::agree(lengths_cm[foot->source], add_lengths(length_to_head(map_, foot->position), from_head_cm));
+    }
+  }
+
+ private:
+  // From an exit of a source's block to a hub, or from a hub to an entry of the target's block.
+  struct Trail {
+    // Takes the walker's arguments, as copying a walker that has just been made would stall.
+    explicit Trail(uint32_t key, const auto&... of_walker) : walker(of_walker...), key(key) {}
+
+    HubWalker walker;
+    // Its exit, or its hub among the target's in-labels.
+    uint32_t key = 0;
+    // The index of the trail from its hub, or its entry's node in the last block.
+    uint32_t onwards = 0;
+    // Of its hops, and in the end of the whole way on.
+    uint64_t length_cm = 0;
+  };
+  struct Start {
+    const Foot* foot = nullptr;
+    // To its leaf's exit, and from there to its block's.
+    std::array<const uint8_t*, 2> lengths{};
+    uint32_t trail = 0;
+  };
+
+  // The last block's gates that are walked while the trails wait for their lines.
+  static constexpr size_t kGatesMeanwhile = 4;
+
+  void expect_lengths() const {
+    for (const Group& group : fan_.groups) {
+      const LeafLengths* const leaves = labels_.lengths(*group.block).leaves();
+      const BlockLeaf* const first = labels_.blocks().leaves + labels_.inside_of(*group.block).leaves.first;
+      for (const Foot& foot : group.feet) prefetch(leaves + (foot.leaf - first));
+    }
+    for (const Group& group : fan_.groups) {
+      for (const Foot& foot : group.feet) prefetch(&map_.segment(foot.position.segment).length_cm);
+    }
+  }
+
+  // For a fastest path that leaves the foot's block by that exit. The group's trails start at `first_trail`.
+  HWY_INLINE void start(const Group& group, const Foot& foot, uint32_t exit, size_t first_trail) {
+    uint32_t trail = to_hubs_.size();
+    for (size_t i = first_trail; i < to_hubs_.size(); ++i) trail = to_hubs_[i].key == exit ? i : trail;
+    if (trail == to_hubs_.size()) add_trail_to_hub(group, exit);
+
+    const BlockLeaf& leaf = *foot.leaf;
+    const Departure from{labels_, leaf, foot.position};
+    const Columns table = labels_.table(leaf);
+    const auto sums_from = [&](uint32_t first) HWY_ATTR {
+      const Vector columns = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
+      return hn::LoadU(kTag, from.row + first) +
+             labels_at(table.first + kLabelBytes * exit, columns * hn::Set(kTag, table.bytes()));
+    };
+    for_each_equal(leaf.exits, foot.times[exit] - from.to_head, sums_from, [&](uint32_t k) HWY_ATTR {
+      const BlockLengths lengths = labels_.lengths(*group.block);
+      const LeafLengths& places = labels_.lengths_of(leaf);
+      const uint32_t vertex = foot.position.segment.value - leaf.first_segment.value;
+      starts_.push_back(
+          {&foot, {lengths.from_vertex(places, vertex, k), lengths.from_gate(places.first_gate + k, exit)}, trail});
+      for (const uint8_t* const length : starts_.back().lengths) prefetch(length);
+    });
+  }
+
+  HWY_INLINE void add_trail_to_hub(const Group& group, uint32_t exit) {
+    const HubColumns columns = labels_.columns(*group.block, kExits);
+    const uint32_t time = group.times[exit];
+    // The least and the most of the hubs by which the way goes.
+    uint32_t hub = UINT32_MAX, last_hub = 0, onwards = 0;
+    for (const LabelFan::Tried* tried = group.tried; tried != nullptr; tried = tried->more) {
+      const Hubs hubs = tried->hubs;
+      const auto sums_from = [&](uint32_t first) HWY_ATTR {
+        const Vector some =
+            hn::IfThenElse(within(first, hubs.size()), hn::LoadU(kTag, hubs.data() + first), hn::Set(kTag, hubs[0]));
+        const Vector refs = some * hn::Set(kTag, kRefBytes);
+        return labels_at(columns.refs + kLabelBytes * exit, labels_at(columns.refs, refs)) +
+               labels_at(columns.refs + kLabelBytes, refs) + hn::LoadU(kTag, tried->onwards + first);
+      };
+      for_each_equal(hubs.size(), time, sums_from, [&](uint32_t k) {
+        hub = sooner(hub, hubs[k]);
+        last_hub = std::max(last_hub, hubs[k]);
+        onwards = tried->onwards[k];
+      });
+    }
+    KESTREL_CHECK(hub <= last_hub);
+    const bool is_only = hub == last_hub;
+    Trail& trail = to_hubs_.emplace_back(exit, labels_, *group.block, exit, hub, is_only ? time - onwards : 0);
+    if (is_only) {
+      trail.onwards = trail_from_hub(SharedHubs{*group.block, *target_.block}.in_label(hub), onwards);
+    } else {
+      trail.length_cm = PathTree::kUntold;
+    }
+  }
+
+  HWY_INLINE uint32_t trail_from_hub(uint32_t hub, uint32_t time) {
+    uint32_t trail = from_hubs_.size();
+    for (size_t i = 0; i < from_hubs_.size(); ++i) trail = from_hubs_[i].key == hub ? i : trail;
+    if (trail < from_hubs_.size()) return trail;
+    Trail& added = from_hubs_.emplace_back(hub, labels_, kEntries, target_, hub, time);
+    if (!added.walker.is_lost()) added.onwards = last_block_.add_entry(added.walker.place());
+    return trail;
+  }
+
+  // Lists their hops.
+  void follow_trails() {
+    std::span<Trail*> unfinished{fan_.arena.take<Trail*>(to_hubs_.size() + from_hubs_.size() + 1), 0};
+    const auto keep_unless_done = [&](Trail& trail) {
+      *std::to_address(unfinished.end()) = &trail;
+      unfinished = {unfinished.data(), unfinished.size() + (trail.walker.is_done() ? 0 : 1)};
+    };
+    for (Trail& trail : to_hubs_) keep_unless_done(trail);
+    for (Trail& trail : from_hubs_) keep_unless_done(trail);
+    while (!unfinished.empty()) {
+      for (Trail* trail : unfinished) trail->walker.find_next_block();
+      last_block_.walk(kGatesMeanwhile);
+      for (Trail* trail : unfinished) {
+        trail->walker.enter_next_block();
+        prefetch(&labels_.inside_of(trail->walker.block()));
+      }
+      last_block_.walk(kGatesMeanwhile);
+      for (const Trail* trail : unfinished) trail->walker.load_column();
+      last_block_.walk(kGatesMeanwhile);
+      for (Trail* trail : std::exchange(unfinished, unfinished.first(0))) {
+        if (const std::optional<Hop> hop = trail->walker.cross_block())
+          prefetch(hops_.emplace_back(trail, labels_.lengths(*hop->block).from_gate(hop->entry, hop->exit)).second);
+        keep_unless_done(*trail);
+      }
+      last_block_.walk(kGatesMeanwhile);
+    }
+  }
+
+  static void finish(Trail& trail, const auto& length_onwards) {
+    const bool is_told = !trail.walker.is_lost() && trail.length_cm != PathTree::kUntold;
+    trail.length_cm = is_told ? add_lengths(trail.length_cm, length_onwards(trail.onwards)) : PathTree::kUntold;
+  }
+
+  const map::Map& map_;
+  LabelFan& fan_;
+  const RegionLabels& labels_;
+  const BlockEnd& target_;
+  LastBlock last_block_;
+  List<Start, 64> starts_;
+  List<Trail, 64> to_hubs_;
+  List<Trail, 32> from_hubs_;
+  // Each with where its length is.
+  List<std::pair<Trail*, const uint8_t*>, 128> hops_;
+};
 
 }  // namespace
 
+// Takes the times that the fan has just given, and lengths that are all PathTree::kUntold. Sets those that it can.
+void measure_fan(const map::Map& map, LabelFan& fan, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
+  prefetch(&fan.labels->inside_of(*fan.targets[0].block));
+  for (const Group& group : fan.groups) prefetch(&fan.labels->inside_of(*group.block));
+  FanMeter{map, fan}.measure(times, lengths_cm);
+}
+
+}  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace kestrel::overlay {
+namespace kernels {
+
+HWY_EXPORT(measure_fan);
+static void measure_fan(auto&&... arguments) { KESTREL_DISPATCH(measure_fan)(arguments...); }
+
+}  // namespace kernels
+
 void FanLengths::run(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
-  std::ranges::fill(matrix.lengths_cm, kUntold);
+  std::ranges::fill(matrix.lengths_cm, PathTree::kUntold);
   const RegionLabels* const labels = labels_at(costs, target);
   if (labels == nullptr || !has_lengths(*labels)) return;
   const auto block_of = [labels](map::Position at) { return labels->blocks().leaf_of(at.segment).block; };
@@ -22,9 +232,9 @@ void FanLengths::run(const Costs& costs, std::span<const End> sources, const End
     const std::span others{std::ranges::partition(left, [&](map::Position at) { return block_of(at) == block; })};
     const bool is_first = left.size() == positions_.size();
     times_.resize(sources.size());
-    lengths_cm_.assign(sources.size(), kUntold);
+    lengths_cm_.assign(sources.size(), PathTree::kUntold);
     fan_.run(costs, sources, {left.first(left.size() - others.size())}, times_);
-    measure(costs, times_, lengths_cm_);
+    if (fan_.targets.size() == 1) kernels::measure_fan(costs.map(), fan_, times_, lengths_cm_);
     for (size_t i = 0; i < sources.size(); ++i) {
       uint32_t& time = matrix.times_ms[i];
       // A time that labels cannot tell might be the least.
@@ -39,131 +249,5 @@ void FanLengths::run(const Costs& costs, std::span<const End> sources, const End
   }
 }
 
-void FanLengths::measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
-  if (fan_.targets.size() != 1) return;
-  map_ = &costs.map();
-  starts_.clear();
-  tied_sources_.clear();
-  to_hubs_.clear();
-  from_hubs_.clear();
-  expect_lengths();
-  last_block_.begin(costs, *fan_.labels, *fan_.targets[0].block);
-  for (const LabelFan::Group& group : fan_.groups) {
-    const size_t first_trail = to_hubs_.size();
-    for (const LabelFan::Foot& foot : group.feet) {
-      if (times[foot.source] == kNoPath) continue;
-      lengths_cm[foot.source] = PathTree::kUnmeasured;
-      if (!start(group, foot, times[foot.source], first_trail)) tied_sources_.push_back(foot.source);
-    }
-  }
-  last_block_.add_feet(times);
-  follow_trails();
-  last_block_.walk();
-
-  for (const auto& [trail, length] : hops_) trail->length_cm = add_lengths(trail->length_cm, length_at(length));
-  last_block_.measure_feet(lengths_cm);
-  for (const Start& start : starts_) PathTree::agree(lengths_cm[start.foot->source], length_of(start));
-  for (const uint32_t source : tied_sources_) lengths_cm[source] = kUntold;
-}
-
-void FanLengths::expect_lengths() const {
-  const RegionLabels& labels = *fan_.labels;
-  const Block& target = *fan_.targets[0].block;
-  prefetch(&labels.inside_of(target));
-  for (const LabelFan::Group& group : fan_.groups) prefetch(&labels.inside_of(*group.block));
-  prefetch_exactly(labels.blocks().links_of(target, kEntries), target.boundary[kEntries] * sizeof(BlockLink));
-  for (const LabelFan::Group& group : fan_.groups) {
-    for (const LabelFan::Foot& foot : group.feet) {
-      prefetch(&labels.lengths_of(*foot.leaf));
-      prefetch(&map_->segment(foot.position.segment).length_cm);
-    }
-  }
-}
-
-// Starts measuring a foot's path, if one of that time leaves its block. False if it may go by several hubs. The group's
-// trails start at `first_trail`.
-bool FanLengths::start(const LabelFan::Group& group, const LabelFan::Foot& foot, uint32_t time, size_t first_trail) {
-  const RegionLabels& labels = *fan_.labels;
-  bool has_one_hub = true;
-  kernels::for_each_sum(foot.times, group.times, group.block->boundary[kExits], time, [&](uint32_t exit) {
-    const uint32_t trail =
-        std::ranges::find(to_hubs_.begin() + first_trail, to_hubs_.end(), exit, &Trail::key) - to_hubs_.begin();
-    if (trail == to_hubs_.size() && !add_trail_to_hub(group, exit)) {
-      has_one_hub = false;
-      return;
-    }
-    const Departure from{labels, *foot.leaf, foot.position};
-    const BlockLengths lengths = labels.lengths(*group.block);
-    const LeafLengths& leaf = labels.lengths_of(*foot.leaf);
-    const uint32_t vertex = foot.position.segment.value - foot.leaf->first_segment.value;
-    kernels::for_each_sum(
-        from.row, labels.table(*foot.leaf), exit, foot.leaf->exits, foot.times[exit] - from.to_head, [&](uint32_t k) {
-          starts_.push_back(
-              {&foot, {lengths.from_vertex(leaf, vertex, k), lengths.from_gate(leaf.first_gate + k, exit)}, trail});
-          for (const uint8_t* const length : starts_.back().lengths) prefetch(length);
-        });
-  });
-  return has_one_hub;
-}
-
-// False if the way from the exit may go by several hubs.
-bool FanLengths::add_trail_to_hub(const LabelFan::Group& group, uint32_t exit) {
-  const auto columns = fan_.labels->columns(*group.block, kExits);
-  std::optional<uint32_t> hub;
-  uint32_t onwards = 0;
-  const uint32_t time = group.times[exit];
-  for (const LabelFan::Tried* tried = group.tried; tried != nullptr; tried = tried->more) {
-    const auto [hubs, from_hubs, more] = *tried;
-    for (size_t k = 0; k < hubs.size(); ++k) {
-      if (columns[hubs[k]][exit] + from_hubs[k] != time) [[likely]]
-        continue;
-      if (hub.value_or(hubs[k]) != hubs[k]) return false;
-      hub = hubs[k];
-      onwards = from_hubs[k];
-    }
-  }
-  KESTREL_CHECK(hub.has_value());
-  const uint32_t from_hub = trail_from_hub(SharedHubs{*group.block, *fan_.targets[0].block}.in_label(*hub), onwards);
-  to_hubs_.push_back({{*fan_.labels, *group.block, exit, *hub, group.times[exit] - onwards}, exit, from_hub});
-  return true;
-}
-
-uint32_t FanLengths::trail_from_hub(uint32_t hub, uint32_t time) {
-  const uint32_t trail = std::ranges::find(from_hubs_, hub, &Trail::key) - from_hubs_.begin();
-  if (trail < from_hubs_.size()) return trail;
-  const BlockEnd& target = fan_.targets[0];
-  const HubWalker walker{*fan_.labels, kEntries, target, hub, time};
-  from_hubs_.push_back({walker, hub, walker.is_lost() ? 0 : last_block_.add_entry(walker.place())});
-  return trail;
-}
-
-// Lists their hops.
-void FanLengths::follow_trails() {
-  unfinished_.clear();
-  hops_.clear();
-  for (std::vector<Trail>* trails : {&to_hubs_, &from_hubs_}) {
-    for (Trail& trail : *trails) unfinished_.push_back(&trail);
-  }
-  while (std::erase_if(unfinished_, [](const Trail* trail) { return trail->walker.is_done(); }), !unfinished_.empty()) {
-    for (Trail* trail : unfinished_) trail->walker.enter_next_block();
-    for (const Trail* trail : unfinished_) trail->walker.load_column();
-    for (Trail* trail : unfinished_) {
-      if (const std::optional<Hop> hop = trail->walker.cross_block()) {
-        hops_.push_back({trail, fan_.labels->lengths(*hop->block).from_gate(hop->entry, hop->exit)});
-        prefetch(hops_.back().length);
-      }
-    }
-  }
-}
-
-uint64_t FanLengths::length_of(const Start& start) {
-  const Trail &to_hub = to_hubs_[start.trail], &from_hub = from_hubs_[to_hub.onwards];
-  if (to_hub.walker.is_lost() || from_hub.walker.is_lost()) return kUntold;
-  uint64_t length_cm = length_to_head(*map_, start.foot->position);
-  for (const uint64_t part_cm : {length_at(start.lengths[0]), length_at(start.lengths[1]), to_hub.length_cm,
-                                 from_hub.length_cm, last_block_.length_of(from_hub.onwards)})
-    length_cm = add_lengths(length_cm, part_cm);
-  return length_cm;
-}
-
 }  // namespace kestrel::overlay
+#endif

@@ -7,11 +7,13 @@ namespace {
 
 void cross_block(HubWalker& walker, std::vector<Hop>& hops) {
   if (const std::optional<Hop> hop = walker.cross_block()) hop->labels->prefetch_slot(hops.emplace_back(*hop));
+  walker.find_next_block();
 }
 
 void walk_on(HubWalker& walker, std::vector<Hop>& hops) {
   while (!walker.is_done()) {
     walker.enter_next_block();
+    walker.load_links();
     walker.load_column();
     cross_block(walker, hops);
   }
@@ -25,11 +27,15 @@ bool HubPath::trace(const HubMeeting& meeting) {
   HubWalker backwards{*meeting.labels, kEntries, *meeting.target, meeting.in_hub, meeting.from_hub};
   source_ = {meeting.source->step, forwards.place()};
   target_ = {meeting.target->step, backwards.place()};
+  forwards.find_next_block();
+  backwards.find_next_block();
   hops_.clear();
   backwards_.clear();
   while (!forwards.is_done() || !backwards.is_done()) {
     forwards.enter_next_block();
+    forwards.load_links();
     backwards.enter_next_block();
+    backwards.load_links();
     forwards.load_column();
     backwards.load_column();
     cross_block(forwards, hops_);

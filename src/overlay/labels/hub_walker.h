@@ -34,6 +34,15 @@ class HubWalker {
   // On the boundary of the block that it is in.
   uint32_t place() const { return place_; }
 
+  const Block& block() const { return *block_; }
+
+  // Optional, before the next.
+  void find_next_block() const {
+    if (is_done()) return;
+    const Blocks& blocks = labels_.blocks();
+    prefetch_exactly(&blocks.blocks[blocks.links_of(*block_, by_)[place_].block], sizeof(Block));
+  }
+
   void enter_next_block() {
     if (is_done()) return;
     const BlockLink link = labels_.blocks().links_of(*block_, by_)[place_];
@@ -43,8 +52,6 @@ class HubWalker {
     const kernels::HubColumns columns = labels_.columns(*block_, by_);
     prefetch(columns.refs + hub_ * kRefBytes);
     prefetch(labels_.through(*block_, by_, place_));
-    prefetch(labels_.blocks().links_of(*block_, by_));
-    prefetch(&labels_.inside_of(*block_));
   }
 
   // Optional, between the other two.
@@ -52,8 +59,11 @@ class HubWalker {
     if (is_done()) return;
     const kernels::HubColumns columns = labels_.columns(*block_, by_);
     prefetch(labels_.through(*block_, by_, place_), columns.height * sizeof(uint32_t));
-    prefetch_exactly(labels_.blocks().links_of(*block_, by_), columns.height * sizeof(BlockLink));
     columns.prefetch(hub_);
+  }
+  // Likewise. It spares a walker that is nearly alone the wait for the one link that it will take.
+  void load_links() const {
+    if (!is_done()) prefetch_exactly(labels_.blocks().links_of(*block_, by_), block_->boundary[by_] * sizeof(BlockLink));
   }
 
   // Nothing if it was done, or is now lost.
@@ -72,8 +82,7 @@ class HubWalker {
     if (!place) return false;
     place_ = *place;
     left_ -= times[place_];
-    const Blocks& blocks = labels_.blocks();
-    if (left_ != 0) prefetch_exactly(&blocks.blocks[blocks.links_of(*block_, by_)[place_].block], sizeof(Block));
+    prefetch(&labels_.blocks().links_of(*block_, by_)[place_]);
     return true;
   }
 

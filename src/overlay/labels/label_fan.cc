@@ -12,6 +12,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "overlay/labels/block_descent.h"
 #include "overlay/labels/fan_hubs.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -156,7 +157,8 @@ class Fan {
     plan_climbs(costs_, {&climb, 1}, UINT32_MAX, arena_);
     lines_.clear();
     for_each_bound(onwards, hubs, [&](Bytes some) HWY_ATTR { lines_.add(some); });
-    plan_inside(inside, *climb);
+    BlockDescent descent{fan_};
+    descent.plan(*climb, inside);
     queue_tables();
     finish_climb(target, arena_, [this] { lines_.load<5>(), lines_.load<5>(); });
 
@@ -165,20 +167,13 @@ class Fan {
     rounds.bound_likely(lines_);
     rounds.pick();
     onwards.prefetch_wanted();
-    fan_.inside.run_within(times_, lines_);
+    descent.run(times_);
     onwards.learn_wanted();
     rounds.read_onwards_again();
     if (&target == fan_.targets.data()) leave_blocks();
     rounds.try_picked(times_);
     try_rest(rounds, onwards, sooner(target.least, kFar));
     note_border(onwards);
-  }
-
-  // The paths that stay in the target's block.
-  void plan_inside(std::span<const Foot> inside, const Step& target) {
-    const std::span feet{arena_.take<FanSearch::Foot>(inside.size()), inside.size()};
-    for (size_t i = 0; i < feet.size(); ++i) feet[i] = {inside[i].position, inside[i].source};
-    fan_.inside.plan_within(target, feet, lines_);
   }
 
   // A source that the likely hubs have not reached would let every hub in. It first tries as far as the others.

@@ -6,8 +6,9 @@
 
 #include <vector>
 
+#include "overlay/cells/line_queue.h"
+#include "overlay/cells/scratch_times.h"
 #include "overlay/labels/block_end.h"
-#include "overlay/search/fan_search.h"
 
 namespace kestrel::overlay {
 
@@ -40,6 +41,29 @@ struct LabelFan {
     const Tried* tried = nullptr;
   };
 
+  // A cell of the target's block.
+  struct Visit {
+    const Cell* cell = nullptr;
+    // The target's step in it, if it has one.
+    const Step* step = nullptr;
+    const Visit* parent = nullptr;
+    Side side = kLeft;
+    // From its exits to the target, within the block.
+    const uint32_t* times = nullptr;
+    std::array<Visit*, 2> children{};
+    // Among those that hold feet, from the top down.
+    Visit* next = nullptr;
+    // For LastBlock, in a leaf of the target: from each vertex.
+    uint32_t* lengths_cm = nullptr;
+  };
+
+  // See block_descent.h.
+  struct Descent {
+    Visit* root = nullptr;
+    std::span<const Foot> feet;
+    std::span<Visit*> leaves;
+  };
+
   explicit LabelFan(Arena& arena) : arena(arena) {}
 
   // Gives each source its time, or kNoPath where labels cannot tell: it is in another region, its time is kFar or more,
@@ -52,7 +76,7 @@ struct LabelFan {
   // What depends on the target is for the last of its blocks.
   std::span<Group> groups;
   // Of the paths that stay in that block.
-  FanSearch inside{arena};
+  Descent descent;
   LineQueue lines;
 };
 

@@ -39,26 +39,6 @@ uint32_t pad_times(uint32_t* times, uint32_t size) {
   return count == 1 ? std::optional{place} : std::nullopt;
 }
 
-HWY_INLINE uint64_t equal_lanes(uint32_t size, uint32_t sum, const auto& sums_from) {
-  size = sooner(size, 64);
-  uint64_t equal = 0;
-  for (uint32_t i = 0; i < size; i += kLanes) equal |= bits_of(kTag, hn::Eq(sums_from(i), hn::Set(kTag, sum))) << i;
-  return equal & UINT64_MAX >> (64 - size);
-}
-
-uint64_t equal_sums(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum) {
-  return equal_lanes(size, sum, [=](uint32_t i) HWY_ATTR { return hn::LoadU(kTag, a + i) + hn::LoadU(kTag, b + i); });
-}
-
-uint64_t equal_sums_by_table(const uint32_t* row, Columns table, uint32_t place, uint32_t size, uint32_t sum) {
-  return equal_lanes(size, sum, [=](uint32_t i) HWY_ATTR {
-    const Vector columns = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, i), hn::Set(kTag, size - 1));
-    const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(table.first + kLabelBytes * place),
-                                          hn::BitCast(kSignedTag, columns * hn::Set(kTag, table.bytes())));
-    return hn::LoadU(kTag, row + i) + hn::And(words, hn::Set(kTag, kFar));
-  });
-}
-
 uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size) {
   constexpr hn::Rebind<uint8_t, Tag> kBytes;
   Vector least = hn::Set(kTag, UINT8_MAX);
@@ -106,16 +86,6 @@ uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32
 HWY_EXPORT(find_only_sum);
 std::optional<uint32_t> find_only_sum(const uint32_t* times, Column column, uint32_t height, uint32_t sum) {
   return KESTREL_DISPATCH(find_only_sum)(times, column, height, sum);
-}
-
-HWY_EXPORT(equal_sums);
-uint64_t equal_sums(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum) {
-  return KESTREL_DISPATCH(equal_sums)(a, b, size, sum);
-}
-
-HWY_EXPORT(equal_sums_by_table);
-uint64_t equal_sums(const uint32_t* row, Columns table, uint32_t place, uint32_t size, uint32_t sum) {
-  return KESTREL_DISPATCH(equal_sums_by_table)(row, table, place, size, sum);
 }
 
 HWY_EXPORT(least_floor_sum);

@@ -76,27 +76,6 @@ uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32
 // The i with times[i] + column[i] == sum, unless there are several.
 std::optional<uint32_t> find_only_sum(const uint32_t* times, Column column, uint32_t height, uint32_t sum);
 
-// A bit for each i < `size` with a[i] + b[i] == sum, as far as 64 bits go.
-uint64_t equal_sums(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum);
-// Likewise for row[k] + table[k][place].
-uint64_t equal_sums(const uint32_t* row, Columns table, uint32_t place, uint32_t size, uint32_t sum);
-
-void for_each_bit(uint32_t size, const auto& bits_from, const auto& use) {
-  for (uint32_t first = 0; first < size; first += 64) {
-    for (uint64_t bits = bits_from(first); bits != 0; bits &= bits - 1) use(first + std::countr_zero(bits));
-  }
-}
-// Calls use(i) for all of those.
-void for_each_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum, const auto& use) {
-  for_each_bit(size, [=](uint32_t first) { return equal_sums(a + first, b + first, size - first, sum); }, use);
-}
-void for_each_sum(const uint32_t* row, Columns table, uint32_t place, uint32_t size, uint32_t sum, const auto& use) {
-  for_each_bit(
-      size,
-      [=](uint32_t first) { return equal_sums(row + first, {table[first], table.height}, place, size - first, sum); },
-      use);
-}
-
 // Both take sums of floors, which are capped at 255. The second writes first + i for each i whose sum is from `low` to
 // `high`, and returns the end of what it wrote.
 uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size);

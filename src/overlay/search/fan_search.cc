@@ -13,10 +13,6 @@ constexpr uint32_t kPrefetchSegments = 1 << 16;
 
 const Step* child_step(const Step* step, Side side) { return step == nullptr ? nullptr : step->children[side]; }
 
-[[gnu::noinline]] void sort_by_segment(std::span<FanSearch::Foot> feet) {
-  std::ranges::sort(feet, {}, [](const FanSearch::Foot& foot) { return foot.position.segment; });
-}
-
 }  // namespace
 
 void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
@@ -32,45 +28,6 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
   root_.feet = list_feet(costs);
   climb->run(arena_, limit);
   descend(costs, limit, times);
-}
-
-[[gnu::flatten]] void FanSearch::plan_within(const Step& target, std::span<Foot> feet, LineQueue& lines) {
-  by_ = kExits;
-  limit_ = kNoLimit;
-  leaves_.clear();
-  sort_by_segment(feet);
-  root_ = {
-      .cell = target.cell, .feet = feet, .step = &target, .times = take_times(target.cell->boundary[kExits], arena_)};
-  next_level_.assign(feet.empty() ? 0 : 1, &root_);
-  for (size_t next = 0; next < next_level_.size();) {
-    Visit& visit = *next_level_[next++];
-    if (visit.cell->kind == Cell::kLeaf) {
-      leaves_.push_back(&visit);
-      continue;
-    }
-    plan_children(visit, [&, cell = visit.cell](Side side) {
-      add_child(visit, side);
-      const Run cut = cell->cut(kExits, side);
-      touch(bytes_at(cell->child_places(kExits, side), cut.size + cell->passed(kExits, side).size));
-      if (&visit != &root_)
-        lines.add(bytes_at(cell.with_boundary(kExits, side).first, size_t{cut.size} * cell->boundary[kExits]));
-      if (visit.step != nullptr)
-        lines.add(bytes_at(cell.cut_to_cut()[cut.first], size_t{cut.size} * cell->cut_size() + kLineWords));
-    });
-  }
-}
-
-void FanSearch::run_within(std::span<uint32_t> times, LineQueue& lines) {
-  for (Visit* visit : next_level_) {
-    lines.load<4>();
-    if (visit != &root_)
-      visit->times = hand_down(*visit->parent, visit->parent->children[kLeft] == visit ? kLeft : kRight, kNoLimit);
-    if (visit != &root_ && visit->cell->is_large) {
-      const std::span all{visit->times, visit->cell->boundary[kExits]};
-      visit->picked = kernels::pick_rows(arena_.take<uint32_t>(all.size() + kLineWords), all, kNoLimit);
-    }
-  }
-  for (const Visit* leaf : leaves_) finish(*leaf, times);
 }
 
 // Each step is taken for a whole level of cells, and asks for what the next one reads, so that cache misses overlap.
@@ -112,7 +69,7 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
 void FanSearch::plan(const Costs& costs, Visit& visit) {
   if (visit.cell->kind == Cell::kInner) {
     find_nearest(visit);
-    return plan_children(visit, [&](Side side) { open_child(visit, side); });
+    return plan_children(visit);
   }
   if (visit.cell->kind == Cell::kRegion) return plan_region(costs, visit);
   leaves_.push_back(&visit);
@@ -129,13 +86,13 @@ void FanSearch::plan_region(const Costs& costs, Visit& visit) {
                             arena_.make<Visit>(root_of(*costs.regions[visit.cell->region]), positions, step, &visit));
 }
 
-void FanSearch::plan_children(Visit& visit, const auto& open) {
+void FanSearch::plan_children(Visit& visit) {
   const size_t left = std::ranges::count_if(
       visit.feet, [split = visit.cell->child_split](const Foot& foot) { return foot.position.segment < split; });
   for (const Side side : kSides) {
     const std::span<Foot> feet = side == kLeft ? visit.feet.first(left) : visit.feet.subspan(left);
     if (feet.empty()) continue;
-    open(side);
+    open_child(visit, side);
     visit.children[side]->feet = feet;
     next_level_.push_back(visit.children[side]);
   }
@@ -143,7 +100,9 @@ void FanSearch::plan_children(Visit& visit, const auto& open) {
 
 void FanSearch::open_child(Visit& visit, Side side) {
   if (visit.children[side] != nullptr) return;
-  add_child(visit, side);
+  const CellCosts child = child_of(visit.cell, side);
+  prefetch(child.cell);
+  visit.children[side] = arena_.make<Visit>(child, std::span<Foot>{}, child_step(visit.step, side), &visit);
   if (visit.cell->is_large) {
     prefetch_places(*visit.cell.cell, by_, side);
     const kernels::Costs rows = visit.cell.with_boundary(by_, side);
@@ -151,12 +110,6 @@ void FanSearch::open_child(Visit& visit, Side side) {
   } else {
     prefetch_step(visit.cell, by_, side);
   }
-}
-
-void FanSearch::add_child(Visit& visit, Side side) {
-  const CellCosts child = child_of(visit.cell, side);
-  prefetch(child.cell);
-  visit.children[side] = arena_.make<Visit>(child, std::span<Foot>{}, child_step(visit.step, side), &visit);
 }
 
 FanSearch::Visit* FanSearch::reach_child(const Costs& costs, Visit& visit, Side side) {
@@ -175,11 +128,6 @@ FanSearch::Visit* FanSearch::reach_child(const Costs& costs, Visit& visit, Side 
     pick_places(*child, limit_);
   }
   return child;
-}
-
-[[gnu::flatten]] FanSearch::Visit* FanSearch::descend_into(const Costs& costs, Visit& visit, Side side) {
-  add_child(visit, side);
-  return reach_child(costs, visit, side);
 }
 
 bool FanSearch::has_margins(const Visit& visit) const { return by_ == kExits && visit.cell->is_large; }

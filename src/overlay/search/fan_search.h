@@ -5,7 +5,6 @@
 
 #include <vector>
 
-#include "overlay/cells/line_queue.h"
 #include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
@@ -45,31 +44,22 @@ class FanSearch {
   void run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
            std::span<uint32_t> times);
 
-  // Likewise from some feet to a target that has climbed, by the paths that stay in the cell of its last step.
-  // The first queues the lines that the second reads, and the second goes on loading the queue.
-  void plan_within(const Step& target, std::span<Foot> feet, LineQueue& lines);
-  void run_within(std::span<uint32_t> times, LineQueue& lines);
-
   // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
 
-  Visit& root() { return root_; }
   // After run(): the leaves that hold feet.
   std::span<Visit* const> leaves() const { return leaves_; }
   // These extend the descent into a child of an inner cell. The first starts loading what the second reads. For a
   // region the second gives the root of its own tree, or null if it is not held.
   void open_child(Visit& visit, Side side);
   Visit* reach_child(const Costs& costs, Visit& visit, Side side);
-  // Both at once, for a child whose lines are on their way.
-  Visit* descend_into(const Costs& costs, Visit& visit, Side side);
 
  private:
   std::span<Foot> list_feet(const Costs& costs);
   void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);
-  void plan_children(Visit& visit, const auto& open);
-  void add_child(Visit& visit, Side side);
+  void plan_children(Visit& visit);
   bool has_margins(const Visit& visit) const;
   void find_nearest(Visit& visit) const;
   void pick_places(Visit& visit, uint32_t limit);
