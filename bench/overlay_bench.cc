@@ -204,6 +204,9 @@ class OverlayBench {
     run("route_with_line", calls * 5, drawn, [this] { return workload_.trip(); });
     run("10x10", calls / 20, times, [this] { return workload_.dispatch(10, 10); });
     run("10x10_distances", calls / 20, lengths, [this] { return workload_.dispatch(10, 10); });
+    run("50x3_distances", calls / 20, lengths, [this] { return workload_.dispatch(50, 3); });
+    run("60x20_distances", calls / 100, lengths, [this] { return workload_.dispatch(60, 20); });
+    run("wide_30x30_distances", calls / 100, lengths, [this] { return workload_.metro_table(30, 30); });
     run("500x200_distances", calls / 2000, lengths, [this] { return workload_.dispatch(500, 200); });
     run("500x200", calls / 500, times, [this] { return workload_.dispatch(500, 200); });
     run("1000x1000", calls / 2000, times, [this] { return workload_.metro_table(1000, 1000); });

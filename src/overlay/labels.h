@@ -13,13 +13,17 @@
 
 namespace kestrel::overlay {
 
+// Whether lengths may serve a matrix of this shape, by a fan to each target. Larger ones are searched as tables.
+constexpr bool is_for_fans(size_t pairs, size_t ends) { return pairs <= 16 * ends; }
+
 // Safe to share between threads. Keeps its layout.
 class LabelLayout {
  public:
   // A block is a cell of at most this many segments, or else one of the smallest that are customized alone.
   static constexpr uint32_t kBlockSegments = 2048;
 
-  // Lengths make distances to one target cheap. They double the memory, and the work on each block that has changed.
+  // Lengths make distances cheap, but for large tables. They double the memory, and the work on each block that has
+  // changed.
   explicit LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments = kBlockSegments,
                        bool with_lengths = true);
   ~LabelLayout();

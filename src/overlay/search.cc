@@ -24,6 +24,39 @@ void add_regions_of(const Costs& costs, std::span<const End> ends, std::vector<R
   }
 }
 
+// The labels of the only region that a matrix's ends lie in, if there are such and all ends are positions.
+const RegionLabels* labels_of_all(const Costs& costs, std::span<const End> sources, std::span<const End> targets,
+                                  std::span<const RegionId> regions) {
+  const auto has_label = [](const End& end) { return end.label != nullptr; };
+  if (costs.labels.empty() || regions.size() != 1) return nullptr;
+  if (std::ranges::any_of(sources, has_label) || std::ranges::any_of(targets, has_label)) return nullptr;
+  return costs.labels[regions.front()].get();
+}
+
+// With lengths. A fan pays for each pair, and a table for each end. Far pairs cost several times as much as near ones,
+// and each fan as much as a few more.
+bool fans_beat_table(std::span<const End> sources, std::span<const End> targets) {
+  constexpr size_t kFarPairsAnEnd = 5, kPairsAFan = 5;
+  constexpr double kNearM = 20'000;
+  const size_t pairs = sources.size() * targets.size(), ends = sources.size() + targets.size();
+  if (pairs <= kFarPairsAnEnd * ends) return true;
+  const auto placed = std::ranges::find_if(targets, [](const End& end) { return end.place.has_value(); });
+  if (placed == targets.end() || !is_for_fans(pairs + kPairsAFan * targets.size(), ends)) return false;
+  const auto is_near = [centre = placed->place](const End& end) {
+    return !centre || !end.place || distance_m(*centre, *end.place) <= kNearM;
+  };
+  return std::ranges::all_of(sources, is_near) && std::ranges::all_of(targets, is_near);
+}
+
+// No hub lies on most paths between such ends, so only a fan can use the labels.
+bool start_in_one_block(const RegionLabels& labels, const End& source, const End& target) {
+  if (source.positions.empty() || target.positions.empty()) return false;
+  const SegmentId from = source.positions.front().segment, to = target.positions.front().segment;
+  // This spares the ends of other trips a look-up.
+  if (std::max(from, to).value - std::min(from, to).value >= LabelLayout::kBlockSegments) return false;
+  return labels.blocks().leaf_of(from).block == labels.blocks().leaf_of(to).block;
+}
+
 // Climbs to the border of the positions' region.
 const Step& climb_region(const Costs& costs, std::span<const map::Position> positions, Boundary by, Arena& arena) {
   arena.clear();
@@ -89,8 +122,14 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   const size_t pairs = sources.size() * targets.size();
   Matrix matrix{std::vector<uint32_t>(pairs, kNoPath), std::vector<uint64_t>(with_lengths ? pairs : 0)};
   for (const std::span<const End> ends : {sources, targets}) add_regions_of(costs, ends, matrix.regions);
-  if (pairs == 1) {
-    scratch_->trips.fill_pair(costs, sources.front(), targets.front(), 0, matrix);
+  const RegionLabels* const labels = labels_of_all(costs, sources, targets, matrix.regions);
+  if (with_lengths && labels != nullptr && has_lengths(*labels) && fans_beat_table(sources, targets)) {
+    scratch_->thin.measure_each(costs, sources, targets, matrix);
+  } else if (pairs == 1) {
+    const End &source = sources.front(), &target = targets.front();
+    const bool is_for_fan = !with_lengths && labels != nullptr && start_in_one_block(*labels, source, target);
+    if (!is_for_fan || !scratch_->thin.time_by_labels(costs, source, target, matrix.times_ms.front()))
+      scratch_->trips.fill_pair(costs, source, target, 0, matrix);
   } else if (std::min(sources.size(), targets.size()) <= (with_lengths ? 1 : kFewEnds)) {
     scratch_->thin.run(costs, sources, targets, matrix);
   } else {

@@ -44,14 +44,15 @@ class Labelling : public testing::Test {
   Instant now_;
 };
 
-TEST(LabelDemand, CountsTheDistancesOfAMatchingCallAndNotThoseOfATable) {
+TEST(LabelDemand, CountsTheDistancesOfAMatchingCallAndNotThoseOfALargeTable) {
   const auto saved = [](size_t points, size_t distances) {
     LabelDemand demand{1};
     demand.add_sample(RegionId{0}, points, distances);
     return demand.take(RegionId{0});
   };
   EXPECT_GT(saved(51, 50), 2 * saved(51, 0));
-  EXPECT_EQ(saved(14, 49), saved(14, 0));
+  EXPECT_GT(saved(14, 49), 2 * saved(14, 0));
+  EXPECT_EQ(saved(200, 10'000), saved(200, 0));
 }
 
 TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {

@@ -21,7 +21,8 @@ using Foot = LabelFan::Foot;
 using Group = LabelFan::Group;
 
 HWY_INLINE Vector labels_at(const uint8_t* first, Vector offsets) {
-  const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(first), hn::BitCast(kSignedTag, offsets));
+  const Vector words =
+      hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(first), hn::BitCast(kSignedTag, offsets));
   return hn::And(words, hn::Set(kTag, kFar));
 }
 
@@ -47,7 +48,8 @@ class FanMeter {
     last_block_.walk();
 
     for (const auto& [trail, length] : hops_) trail->length_cm = add_lengths(trail->length_cm, length_at(length));
-    for (Trail& trail : from_hubs_) finish(trail, [this](uint32_t entry) HWY_ATTR { return last_block_.length_of(entry); });
+    for (Trail& trail : from_hubs_)
+      finish(trail, [this](uint32_t entry) HWY_ATTR { return last_block_.length_of(entry); });
     for (Trail& trail : to_hubs_) finish(trail, [this](uint32_t onwards) { return from_hubs_[onwards].length_cm; });
     last_block_.measure_feet(lengths_cm);
     for (const auto& [foot, lengths, trail] : starts_) {

@@ -63,7 +63,8 @@ class HubWalker {
   }
   // Likewise. It spares a walker that is nearly alone the wait for the one link that it will take.
   void load_links() const {
-    if (!is_done()) prefetch_exactly(labels_.blocks().links_of(*block_, by_), block_->boundary[by_] * sizeof(BlockLink));
+    if (!is_done())
+      prefetch_exactly(labels_.blocks().links_of(*block_, by_), block_->boundary[by_] * sizeof(BlockLink));
   }
 
   // Nothing if it was done, or is now lost.

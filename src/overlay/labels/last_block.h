@@ -58,7 +58,8 @@ class LastBlock {
     for (const map::Position to : fan.targets[0].positions) {
       const BlockLeaf& leaf = fan.labels->blocks().leaf_of(to.segment);
       if (std::exchange(visits_[&leaf - leaves_], &descent_.reach(to.segment)) != nullptr) continue;
-      prefetch_exactly(&map.segment(leaf.first_segment), visits_[&leaf - leaves_]->cell->segments.size() * sizeof(map::Segment));
+      prefetch_exactly(&map.segment(leaf.first_segment),
+                       visits_[&leaf - leaves_]->cell->segments.size() * sizeof(map::Segment));
     }
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "overlay/search/region_set.h"
+
 namespace kestrel::overlay {
 namespace {
 
@@ -30,6 +32,23 @@ void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span
     if (matrix.times_ms[pair] == kNoPath) continue;
     trips_.fill_pair(costs, sources[pair / targets.size()], targets[pair % targets.size()], pair, matrix);
   }
+}
+
+void ThinSearch::measure_each(const Costs& costs, std::span<const End> sources, std::span<const End> targets,
+                              Matrix& matrix) {
+  if (targets.size() == 1) return measure(costs, sources, targets.front(), matrix);
+  column_.lengths_cm.resize(sources.size());
+  column_.regions.clear();
+  for (size_t target = 0; target < targets.size(); ++target) {
+    if (!is_on_map(targets[target])) continue;
+    column_.times_ms.assign(sources.size(), kNoPath);
+    measure(costs, sources, targets[target], column_);
+    for (size_t source = 0; source < sources.size(); ++source) {
+      matrix.times_ms[source * targets.size() + target] = column_.times_ms[source];
+      matrix.lengths_cm[source * targets.size() + target] = column_.lengths_cm[source];
+    }
+  }
+  add_regions(matrix.regions, column_.regions);
 }
 
 void ThinSearch::measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {

@@ -18,6 +18,12 @@ class ThinSearch {
 
   // Takes and fills in `matrix` as search_table() does.
   void run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix);
+  // Likewise with lengths, by one fan to each target. Those must be positions.
+  void measure_each(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix);
+  // For one pair's time, if labels can tell it. The path then stays in its region.
+  bool time_by_labels(const Costs& costs, const End& source, const End& target, uint32_t& time) {
+    return by_labels_.run(costs, {&source, 1}, target, {&time, 1}) && time != kNoPath;
+  }
 
  private:
   // The matrix as seen from its narrow side.
@@ -52,6 +58,7 @@ class ThinSearch {
   std::vector<uint32_t> times_;
   std::vector<End> beyond_;
   std::vector<End> untold_;
+  Matrix column_;
 };
 
 }  // namespace kestrel::overlay

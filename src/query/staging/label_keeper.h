@@ -22,7 +22,8 @@ class LabelDemand {
 
   // `distances` is how many the call measured.
   void add_sample(RegionId region, size_t points, size_t distances = 0) {
-    const size_t for_distances = distances < std::min(points, kMostPoints) ? kSavedUsADistance * distances : 0;
+    const size_t for_distances =
+        distances > 0 && overlay::is_for_fans(distances, points) ? kSavedUsAFan + kSavedUsADistance * distances : 0;
     saved_us_[region.value].fetch_add(kSampling * (kSavedUs + std::min(points, kMostPoints) * 2 / 3 + for_distances),
                                       std::memory_order_relaxed);
     saved_by_lengths_us_[region.value].fetch_add(kSampling * for_distances, std::memory_order_relaxed);
@@ -35,6 +36,7 @@ class LabelDemand {
 
  private:
   static constexpr size_t kSavedUs = 12;
+  static constexpr size_t kSavedUsAFan = 6;
   static constexpr size_t kSavedUsADistance = 2;
   // Larger calls are mostly tables, which use no labels.
   static constexpr size_t kMostPoints = 60;
