@@ -12,9 +12,9 @@ namespace kestrel::net {
 class Napper {
  public:
   // From the start of one turn to that of the next, so a loop that is busy for that long does not nap.
-  static constexpr Duration kPeriod = 500us;
-  static constexpr Duration kUnhurried = 4 * kPeriod;
-  static constexpr Duration kWindow = 40 * kPeriod;
+  static constexpr Duration kPeriod = 250us;
+  static constexpr Duration kUnhurried = 8 * kPeriod;
+  static constexpr Duration kWindow = 80 * kPeriod;
 
   // Requests have been read from a connection that had been idle since then.
   void note_read(Instant idle_since, Instant now) {

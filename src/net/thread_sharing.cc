@@ -8,7 +8,7 @@ std::optional<size_t> ThreadSharing::review(size_t thread, double load, Instant 
   Thread& own = threads_.at(thread);
   own.load = load;
   own.measured = now;
-  if (now < own.closed_until) return std::nullopt;
+  if (now < own.closed_until || now < crowded_until_) return std::nullopt;
   for (size_t number = 0; number < thread; ++number) {
     Thread& host = threads_[number];
     // A thread measures only when it wakes, so one that has long been silent is idle.
@@ -22,8 +22,9 @@ std::optional<size_t> ThreadSharing::review(size_t thread, double load, Instant 
   return std::nullopt;
 }
 
-void ThreadSharing::note_rush(size_t thread, Instant now) {
+void ThreadSharing::note_rush(size_t thread, bool has_lost_its_core, Instant now) {
   const std::scoped_lock lock{mutex_};
+  if (has_lost_its_core) crowded_until_ = now + kCrowdingLasts;
   threads_.at(thread).closed_until = now + kWindow;
 }
 

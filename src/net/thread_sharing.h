@@ -23,12 +23,15 @@ class ThreadSharing {
   static constexpr double kMostLoad = 0.7;
   // A host that has found work waiting for this long is behind, and then takes no guest for a while.
   static constexpr Duration kLongestRush = 3ms;
+  // On crowded cores the kernel lets a busy thread wait, where it would run several quiet ones at once. So no thread is
+  // a host for this long after one has fallen behind for lack of a core.
+  static constexpr Duration kCrowdingLasts = 2s;
 
   explicit ThreadSharing(size_t threads) : threads_(threads) {}
 
   // Takes a thread's load at the end of a window. Returns the host that its loop should go to, if any has room.
   std::optional<size_t> review(size_t thread, double load, Instant now);
-  void note_rush(size_t thread, Instant now);
+  void note_rush(size_t thread, bool has_lost_its_core, Instant now);
   // Its loop is no longer a guest.
   void note_return(size_t thread, Instant now);
 
@@ -42,6 +45,7 @@ class ThreadSharing {
 
   std::mutex mutex_;
   std::vector<Thread> threads_;
+  Instant crowded_until_;
 };
 
 }  // namespace kestrel::net

@@ -22,9 +22,16 @@ TEST(ThreadSharing, ALoopGoesToTheFirstThreadThatHasRoom) {
 
 TEST(ThreadSharing, AHostThatHasFallenBehindTakesNoGuestForAWindow) {
   ThreadSharing sharing{2};
-  sharing.note_rush(0, kStart);
+  sharing.note_rush(0, false, kStart);
   EXPECT_EQ(sharing.review(1, 0.1, kStart + ThreadSharing::kWindow / 2), std::nullopt);
   EXPECT_EQ(sharing.review(1, 0.1, kStart + ThreadSharing::kWindow), 0);
+}
+
+TEST(ThreadSharing, NoThreadIsAHostWhileTheCoresAreCrowded) {
+  ThreadSharing sharing{3};
+  sharing.note_rush(0, true, kStart);
+  EXPECT_EQ(sharing.review(2, 0.1, kStart + ThreadSharing::kCrowdingLasts / 2), std::nullopt);
+  EXPECT_EQ(sharing.review(2, 0.1, kStart + ThreadSharing::kCrowdingLasts), 0);
 }
 
 TEST(ThreadSharing, ABusyThreadThatHasFallenSilentHasRoom) {
@@ -94,7 +101,7 @@ TEST_F(SharedThreads, AGuestCanLookUpANameAndCallAnotherLoop) {
 
 // Tokens go from loop to loop by posts and timers, while bursts of work send the loops back and forth.
 TEST_F(SharedThreads, ALoopThatMovesLosesNoCallbackAndRunsOneAtATime) {
-  constexpr int kTokens = 3, kSteps = 1500;
+  constexpr int kTokens = 3, kSteps = 1500, kLeastMoves = 3 * kLoops;
   std::array<std::atomic<bool>, kLoops> is_running{};
   std::array<std::thread::id, kLoops> last_thread;
   std::atomic<int> moves = 0;
@@ -107,7 +114,7 @@ TEST_F(SharedThreads, ALoopThatMovesLosesNoCallbackAndRunsOneAtATime) {
       moves += std::exchange(last_thread[number], std::this_thread::get_id()) != std::this_thread::get_id() ? 1 : 0;
       if (random.below(300) == 0) work_for(2 * ThreadSharing::kLongestRush);
       is_running[number] = false;
-      if (left == 0) return ends[token].set_value();
+      if (left <= 0 && moves >= kLeastMoves) return ends[token].set_value();
       const Duration pause = random.below(2) * 1ms;
       loop.after(pause, [&step, token, left, random] { step(token, left - 1, random); });
     });
@@ -115,7 +122,6 @@ TEST_F(SharedThreads, ALoopThatMovesLosesNoCallbackAndRunsOneAtATime) {
   for (int token = 0; token < kTokens; ++token) step(token, kSteps, Random(token));
   for (auto& end : ends) EXPECT_EQ(end.get_future().wait_for(kPatience), std::future_status::ready);
   echo.server.stop();
-  EXPECT_GT(moves, 2 * kLoops);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "net/asio/runner.h"
 
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <boost/asio/executor_work_guard.hpp>
@@ -32,6 +33,12 @@ Duration time_used_by_thread() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
+int64_t preemptions_of_thread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
 }  // namespace
@@ -74,7 +81,7 @@ void Runner::run_with_guests() {
     if (!seat.has_work) continue;
     give_turn(seat, now);
     if (seat.loop->io().stopped() || now - last_idle_ > ThreadSharing::kLongestRush) {
-      sharing_->note_rush(number_, now);
+      sharing_->note_rush(number_, preemptions_of_thread() != preemptions_before_window_, now);
       return let_all_go();
     }
   }
@@ -115,6 +122,7 @@ void Runner::review(Instant now) {
 void Runner::start_window(Instant now) {
   window_start_ = now;
   used_before_window_ = time_used_by_thread();
+  preemptions_before_window_ = preemptions_of_thread();
 }
 
 // Its guests find their own way to a host.

@@ -62,6 +62,7 @@ class Runner {
   size_t number_ = 0;
   Instant window_start_;
   Duration used_before_window_{};
+  int64_t preemptions_before_window_ = 0;
   bool is_away_ = false;
 
   // Empty unless it has guests. Its own loop then has the first.
