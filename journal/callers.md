@@ -66,6 +66,21 @@ On a quiet machine a route with steps takes 2 to 4 ms, and 50 to 60 ms would the
 `bench/counts` gives 0.4% more instructions for a matching call than its budget, as it did before. It counts neither the network nor admission, so it does not see what was added there:
 two look-ups of the token, three tests for absent headers, one reading of the clock for a refusal, and one atomic sum. That cost was not measured.
 
+## Through HAProxy
+
+A later look, at 2 M segments, confirmed that HAProxy itself is full. It had three crowded cores, which it shared with the flood's tool, and carried 6,000 to 7,600 matching calls a second.
+A sixth of its time went on copying buffers, and two fifths on the kernel. We tried to send the calls of any token with over 100 in flight past the short tries. Each row has two runs of 3 s at twice that capacity.
+
+| Those calls | The modest caller lost, of about 5,350 | The flood got, % of the capacity |
+|---|---|---|
+| As shipped | 5,327, 5,414 | 12, 19 |
+| Go straight to the node | 5,134, 4,460 | 40, 22 |
+| [Wait in HAProxy's queue](../experiments/haproxy_queue_by_token.patch), behind 64 for each node | 1,347, 0 | 11, 17 |
+| Likewise, and the second pass shares its connections | 442, 2,811 | 18, 21 |
+
+A queue helps, but meets neither target, and **is not shipped.** A busy caller that is within its share has over 100 in flight too while a node is frozen, and would lose its short tries just then.
+So shares and overload hold through HAProxy only while it has cores to spare.
+
 ## What went wrong
 
 - The simulation has no cost for a new connection, so it missed this. A flood from pools with no bound times out and connects again, and new connections with matching calls were let in ahead of the

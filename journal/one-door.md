@@ -87,6 +87,6 @@ and 7,100 to 15,200 without (0.10.0: 11,200 to 15,000). Misses are bold.
 
 - Callers got their names and shares later, in [a design of their own](callers.md).
 - A running isochrone or matrix is not broken off when its caller goes. A batch is, between its calls.
-- A batch still paces its metric calls in three states, as metrics are not granted all at once.
+- Metrics are not granted to a batch all at once. Its three paces have since become one rule: a lane that finds no room ends, and the last one waits.
 - The lobby still tells a matching call from a trip by its size, as the body may not have come. Callers that give up there are not counted.
-- Whether a write's outcome is open is still read from an error's wording, since nodes of 0.10.0 say it in no other way.
+- Whether a write's outcome is open has since become a detail of the error (`net/mishaps.h`). Its wording still counts too, since nodes of 0.10.0 say it in no other way.
