@@ -62,4 +62,12 @@ Result<MetricId> MetricId::parse(std::string_view name) {
                printable(name));
 }
 
+Result<MetricId> MetricId::parse_to_keep(std::string_view name) {
+  const Result<MetricId> metric = parse(name);
+  if (metric && metric->avoid.any() && !metric->slot) return metric->of_costs();
+  return error(Code::kInvalidArgument,
+               "--keep-metric: '{}' is not one of no-toll, no-motorway and no-ferry, or a list of them in that order",
+               name);
+}
+
 }  // namespace kestrel

@@ -42,6 +42,8 @@ struct MetricId {
   std::string name() const;
   // Fails with `invalid_argument`.
   static Result<MetricId> parse(std::string_view name);
+  // The costs of a metric that an operator names for nodes to keep. It must avoid something, and have no slot.
+  static Result<MetricId> parse_to_keep(std::string_view name);
 
   // Each profile has regions of its own, so metrics that differ only in their profiles have the same costs.
   MetricId of_costs() const { return {.avoid = avoid, .slot = slot}; }

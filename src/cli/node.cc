@@ -136,8 +136,18 @@ void add_budgets(CLI::App& app, node::NodeOptions& node) {
         ->default_str(fmt::format("{}GiB", bytes >> 30));
   };
   add_size("--metric-memory", node.query.metric_bytes,
-           "Query: the most for departures and avoided roads; by default an eighth")
+           "Query: the most for departures and avoided roads; by default an eighth, and more for near slots")
       ->default_str("");
+  // Spares the first calls with `avoid` a wait of seconds on a large map. It is off, as each metric takes memory and is
+  // made for every snapshot. Name those that matching calls use. See journal/forecasts.md.
+  app.add_option_function<std::vector<std::string>>(
+         "--keep-metric",
+         [&node](const std::vector<std::string>& names) {
+           for (const std::string& name : names)
+             node.query.kept_metrics.insert(value_or_fail(MetricId::parse_to_keep(name)));
+         },
+         "Query: a metric to have ready before any call asks, such as no-toll; may be repeated")
+      ->type_name("METRIC");
   add_size("--owner-memory", node.ingest.max_memory,
            "Traffic, ingest: take no regions beyond this; by default what is free")
       ->default_str("");

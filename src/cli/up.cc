@@ -4,6 +4,7 @@
 
 #include "base/cgroup.h"
 #include "base/memory.h"
+#include "base/metric.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
@@ -18,6 +19,7 @@ namespace {
 struct Options {
   cluster::LaunchOptions launch;
   SecurityOptions security;
+  std::vector<std::string> kept_metrics;
   bool json = false;
 };
 
@@ -36,6 +38,10 @@ int up(const Options& options) {
   if (!options.security.callers_file.empty()) const node::CallersFile checked{options.security.callers_file};
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
+  for (const std::string& name : options.kept_metrics) {
+    value_or_fail(MetricId::parse_to_keep(name));
+    launch.node_flags.push_back("--keep-metric=" + name);
+  }
   launch.program = this_program();
   launch.cores = usable_cores(tbb::info::default_concurrency());
   launch.max_segments = usable_memory_bytes() / query::kBytesForEachSegment;
@@ -74,6 +80,9 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
   app.add_option("--host", launch.host, "The address that nodes listen on and are known by")->capture_default_str();
+  app.add_option("--keep-metric", options.kept_metrics, "As for `kestrel node`, such as no-toll; may be repeated")
+      ->type_name("METRIC")
+      ->allow_extra_args(false);
   app.add_option("node-flags", launch.node_flags, "After --: further flags for every `kestrel node`");
   app.add_flag("--json", options.json, "Once it answers, print cluster.json as one line");
   options.security.add_to(app);

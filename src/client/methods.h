@@ -85,8 +85,7 @@ template <typename Request>
 Urgency urgency_of(const Request& request) {
   if (is_bulk(request)) return Urgency::kBulk;
   if constexpr (std::is_same_v<Request, v1::MatrixRequest>) {
-    if (request.sources_size() > 1 && request.targets_size() == 1 && request.depart_unix_ms() == 0)
-      return Urgency::kMatching;
+    if (request.sources_size() > 1 && request.targets_size() == 1) return Urgency::kMatching;
   }
   return std::is_same_v<Request, v1::PlaceRequest> ? Urgency::kMatching : Urgency::kOrdinary;
 }

@@ -24,10 +24,15 @@ std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
   return urls;
 }
 
-uint64_t metric_budget(const QueryOptions& options, const cluster::Directory& directory) {
+MetricOptions metric_options(const QueryOptions& options, size_t threads, const cluster::Directory& directory) {
   constexpr uint64_t kLeastBytes = 256 << 20;
-  if (options.metric_bytes != 0) return options.metric_bytes;
-  return std::max(kLeastBytes, directory.self().max_segments() * kBytesForEachSegment / 8);
+  const uint64_t memory = directory.self().max_segments() * kBytesForEachSegment;
+  const bool is_set = options.metric_bytes != 0;
+  return {.credentials = options.credentials,
+          .threads = static_cast<int>(threads),
+          .budget_bytes = is_set ? options.metric_bytes : std::max(kLeastBytes, memory / 8),
+          .most_bytes = is_set ? options.metric_bytes : memory / 2,
+          .kept = options.kept_metrics};
 }
 
 tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a replica lacks snapshot {}", id); }
@@ -50,8 +55,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
       claims_(feed_thread_.loop(), router, shelf_, directory),
-      metrics_(shelf_, directory, feed_,
-               {options.credentials, static_cast<int>(server_loops.size()), metric_budget(options, directory)}),
+      metrics_(shelf_, directory, feed_, metric_options(options, server_loops.size(), directory)),
       lease_thread_("lease", options.credentials),
       lease_(
           lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); },
@@ -261,7 +265,9 @@ std::vector<RegionId> QueryRole::ready_regions(const std::string& map_id) const 
   const snapshot::SnapshotPtr current = staged ? staged->snapshot : feed_.newest();
   if (current && current->manifest.map() != map_id) return stager_.prepared(map_id);
   std::vector<RegionId> regions = staged ? staged->regions() : std::vector<RegionId>{};
-  std::erase_if(regions, [&](RegionId region) { return !shelf_.is_ready_for({staged->map_key, region}); });
+  std::erase_if(regions, [&](RegionId region) {
+    return !shelf_.is_ready_for({staged->map_key, region}) || !metrics_.has_kept_metrics({staged->map_key, region});
+  });
   return regions;
 }
 

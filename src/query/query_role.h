@@ -29,6 +29,8 @@ struct QueryOptions {
   bool answers_without_lease = false;
   // For the metrics that are not live. 0 stands for an eighth of the node's memory.
   uint64_t metric_bytes = 0;
+  // See MetricOptions.
+  std::set<MetricId> kept_metrics;
 };
 
 // All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.

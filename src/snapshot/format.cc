@@ -1,12 +1,14 @@
 #include "snapshot/format.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/features.h"
 #include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/sealed_speeds.h"
 #include "snapshot/weights/forecast.h"
+#include "snapshot/weights/forecast_seals.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -110,6 +112,11 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
     for (const pb::Override& entry : *ended) {
       if (!entry.regions().empty()) stored.blobs.push_back(entry.blob());
     }
+  }
+  // Forecasts share most of their blobs with the seals.
+  std::unordered_set<store::BlobHash> named{stored.blobs.begin(), stored.blobs.end()};
+  for (const store::BlobHash blob : blobs_of_forecasts(manifest)) {
+    if (named.insert(blob).second) stored.blobs.push_back(blob);
   }
   return stored;
 }

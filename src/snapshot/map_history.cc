@@ -93,6 +93,7 @@ pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_
   for (const pb::Seal& seal : manifest.seals()) *maps.add_previous_weeks() = seal.week();
   manifest.set_map(map_id);
   manifest.clear_seals();
+  manifest.clear_forecasts();
   for (size_t region = 0; region < region_count; ++region) manifest.add_seals();
   return manifest;
 }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "snapshot/overrides/overdue.h"
+#include "snapshot/weights/forecast_seals.h"
 
 namespace kestrel::snapshot {
 
@@ -73,6 +74,7 @@ void Snapshot::index_places() {
     index = PlaceIndex{manifest, fixes_as_of, profile};
     index.add_vendors(manifest, complete_as_of, profile);
   }
+  if (!manifest.forecasts().empty()) forecasts = std::make_shared<const Snapshot>(as_of_forecasts(*this));
 }
 
 const Famine& Snapshot::famine() const {

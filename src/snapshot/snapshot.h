@@ -53,7 +53,9 @@ struct Snapshot {
   // How much longer than one period it may be the newest. See publishing/pace.h.
   Duration rest() const { return std::chrono::milliseconds{manifest.rest_ms()}; }
   size_t regions_sealed_by(std::string_view url) const;
-  // Fills `places` and `overdue`. The Bulletin calls it once `freshness` is final.
+  // The snapshot by whose seals and places an answer is dated, if it uses today's traffic.
+  const Snapshot& dating(bool is_in_slot) const { return is_in_slot && forecasts ? *forecasts : *this; }
+  // Fills `places`, `overdue` and `forecasts`. The Bulletin calls it once `freshness` is final.
   void index_places();
   const PlaceIndex& places_for(Profile profile) const {
     return profile == Profile::kCar ? places : other_places[profile];
@@ -76,6 +78,8 @@ struct Snapshot {
   ByProfile<PlaceIndex> other_places;
   // See overrides/overdue.h. It alone changes after the snapshot is posted, when a later one brings a closure.
   mutable IdVector<RegionId, Instant> overdue;
+  // See as_of_forecasts. Null if slots go by the seals.
+  std::shared_ptr<const Snapshot> forecasts;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

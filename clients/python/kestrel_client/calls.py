@@ -200,7 +200,7 @@ class MatrixCall:
         )
         work = (1 + pairs // 7) * (2 if self.distances else 1) + of_trails
         is_mixed = any(row.get("profile") not in (None, "", self.profile or "car") for row in rows)
-        is_matching = len(rows) > 1 and len(columns) == 1 and self.depart is None
+        is_matching = len(rows) > 1 and len(columns) == 1
         return Query("Matrix", request, is_bulk, work, is_matching, of_trails > 0, is_mixed)
 
 

@@ -18,7 +18,7 @@ using List = google::protobuf::RepeatedPtrField<T>;
 
 void start(std::optional<MatrixJob>& job, const Staged& staged, const v1::MatrixRequest& request) {
   job.emplace(staged.costs, request, snapshot::snap_rule_of(staged.snapshot->manifest),
-              &staged.snapshot->places_for(profile_in(request)));
+              &staged.places_for(profile_in(request)));
 }
 
 bool is_target(const auto& entry) { return entry.side() == "target"; }
@@ -126,7 +126,7 @@ FleetJob::FleetJob(const Staged& staged, const Request& request, Snapped&& snapp
   if (is_mixed(request)) {
     share_out(staged);
   } else {
-    whole_.emplace(staged.costs, request, std::move(snapped), &staged.snapshot->places_for(profile_in(request)));
+    whole_.emplace(staged.costs, request, std::move(snapped), &staged.places_for(profile_in(request)));
   }
 }
 

@@ -1,6 +1,9 @@
 #include "query/metrics/metric_blobs.h"
 
+#include <set>
+
 #include "snapshot/format.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
@@ -14,7 +17,8 @@ std::map<store::BlobHash, RegionId> wanted_by(const Shelf& shelf) {
     for (const RegionId region : staged->regions()) {
       for (const store::BlobHash hash : snapshot::forecast_blobs(manifest, region)) wanted[hash] = region;
       for (const store::BlobHash hash : snapshot::override_blobs(manifest, region)) wanted[hash] = {};
-      if (const store::BlobHash jams = staged->snapshot->seal(region).jams(); jams != 0) wanted[jams] = region;
+      if (const store::BlobHash jams = snapshot::seal_for_slots(manifest, region).jams(); jams != 0)
+        wanted[jams] = region;
     }
   }
   return wanted;
@@ -31,9 +35,52 @@ Result<store::Bytes> MetricBlobs::get(store::BlobHash hash) const {
   return feed_.blob(hash);
 }
 
-// Only this changes `kept_`. What fails is tried again at the next snapshot.
+Result<MetricBlobs::SpeedsPtr> MetricBlobs::today(const Staged& live, RegionId region, const MetricId& metric) const {
+  const snapshot::pb::Manifest& manifest = live.snapshot->manifest;
+  if (!snapshot::lags_behind_seal(manifest, region, metric)) return live.speeds[region];
+  return speeds_of(live, region, snapshot::seal_for_slots(manifest, region));
+}
+
+// A forecast's speeds were the live ones when it was first named, so only a node that missed that snapshot reads blobs.
+Result<MetricBlobs::SpeedsPtr> MetricBlobs::speeds_of(const Staged& staged, RegionId region,
+                                                      const snapshot::pb::Seal& seal) const {
+  const SpeedsName name{region, snapshot::speed_blobs(seal)};
+  if (name.second == snapshot::speed_blobs(staged.snapshot->seal(region))) return staged.speeds[region];
+  if (const std::scoped_lock lock{mutex_}; forecasts_.contains(name)) return forecasts_.at(name);
+  const auto fetch = [&](store::BlobHash hash) { return feed_.blob(hash, region); };
+  return snapshot::read_speeds(staged.costs.map(), region, seal, fetch).map([](snapshot::RegionSpeeds speeds) {
+    return std::make_shared<const snapshot::RegionSpeeds>(std::move(speeds));
+  });
+}
+
+void MetricBlobs::keep_forecasts(std::span<const StagedPtr> snapshots) {
+  std::set<SpeedsName> wanted;
+  bool is_silent = false;
+  const auto keep = [&](const Staged& staged, RegionId region, const snapshot::pb::Seal& seal) {
+    const SpeedsName name{region, snapshot::speed_blobs(seal)};
+    if (!wanted.insert(name).second || is_silent) return;
+    const Result<SpeedsPtr> speeds = speeds_of(staged, region, seal);
+    is_silent = !speeds && is_silence(speeds.error().code);
+    const std::scoped_lock lock{mutex_};
+    if (speeds) forecasts_[name] = *speeds;
+  };
+  for (const StagedPtr& staged : snapshots) {
+    const snapshot::pb::Manifest& manifest = staged->snapshot->manifest;
+    for (const RegionId region : staged->regions()) {
+      if (snapshot::forecast_of(manifest, region) == nullptr) continue;
+      const snapshot::pb::RegionForecasts& own = manifest.forecasts(static_cast<int>(region.value));
+      keep(*staged, region, own.current().seal());
+      if (own.has_next()) keep(*staged, region, own.next().seal());
+    }
+  }
+  const std::scoped_lock lock{mutex_};
+  std::erase_if(forecasts_, [&](const auto& speeds) { return !wanted.contains(speeds.first); });
+}
+
+// Only this changes `kept_` and `forecasts_`. What fails is tried again at the next snapshot.
 void MetricBlobs::fetch_wanted() {
   is_due_ = false;
+  keep_forecasts(shelf_.all());
   const std::map<store::BlobHash, RegionId> wanted = wanted_by(shelf_);
   for (const auto& [hash, region] : wanted) {
     if (kept_.contains(hash)) continue;

@@ -10,10 +10,13 @@
 
 namespace kestrel::query {
 
-// The weeks and overrides that the held regions' departures are made from. They are fetched before any call asks, so
-// that none waits for an ingest node, or fails without one. Every method may be called from any thread.
+// The weeks, overrides and forecasts that the held regions' departures are made from. They are fetched before any call
+// asks, so that none waits for an ingest node, or fails without one.
+// Every method may be called from any thread.
 class MetricBlobs {
  public:
+  using SpeedsPtr = std::shared_ptr<const snapshot::RegionSpeeds>;
+
   // Borrows both.
   MetricBlobs(const Shelf& shelf, const snapshot::Feed& feed) : shelf_(shelf), feed_(feed) {}
 
@@ -21,14 +24,22 @@ class MetricBlobs {
   void follow_shelf();
   // Blocks if it is not there yet.
   Result<store::Bytes> get(store::BlobHash hash) const;
+  // What MetricRecipe::speeds takes for a held region. It blocks likewise.
+  Result<SpeedsPtr> today(const Staged& live, RegionId region, const MetricId& metric) const;
 
  private:
+  // A region, and the blobs that give its speeds.
+  using SpeedsName = std::pair<RegionId, std::vector<store::BlobHash>>;
+
   void fetch_wanted();
+  void keep_forecasts(std::span<const StagedPtr> snapshots);
+  Result<SpeedsPtr> speeds_of(const Staged& staged, RegionId region, const snapshot::pb::Seal& seal) const;
 
   const Shelf& shelf_;
   const snapshot::Feed& feed_;
   mutable std::mutex mutex_;
   std::map<store::BlobHash, store::Bytes> kept_;
+  std::map<SpeedsName, SpeedsPtr> forecasts_;
   std::atomic<bool> is_due_ = false;
   net::LoopThread fetcher_{"metric-blobs"};
 };

@@ -9,8 +9,9 @@ namespace kestrel::query {
 namespace {
 
 constexpr Duration kLongestIdle = 10min;
-// A part that was used this lately is renewed.
+// A part that was used this lately is renewed. A slot is renewed far less often than the live costs are.
 constexpr Duration kLately = 15s;
+constexpr Duration kLatelyForSlot = 60s;
 
 bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
   return part.border && live.costs.regions.ids().contains(key.region) &&
@@ -20,13 +21,37 @@ bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& 
 
 }  // namespace
 
-template <typename T>
-std::shared_ptr<const T> MetricCache::counted(std::unique_ptr<T> value, size_t bytes) {
+StagedPtr MetricCache::counted(std::unique_ptr<Staged> view, size_t bytes) {
   *bytes_alive_ += bytes;
-  return {value.release(), [alive = bytes_alive_, bytes](const T* ended) {
+  return {view.release(), [alive = bytes_alive_, bytes](const Staged* ended) {
             delete ended;
             *alive -= bytes;
           }};
+}
+
+MetricPartPtr MetricCache::counted(std::unique_ptr<MetricPart> part, size_t bytes) {
+  *bytes_alive_ += part->bytes_counted = bytes;
+  return {part.release(), [alive = bytes_alive_](const MetricPart* ended) {
+            const size_t bytes_counted = ended->bytes_counted;
+            delete ended;
+            *alive -= bytes_counted;
+          }};
+}
+
+bool MetricCache::is_favoured(const MetricId& metric) const {
+  if (!metric.slot) return kept_.contains(metric);
+  return !metric.avoid.any() && metric.slot->end_unix_ms() > unix_ms_ &&
+         metric.slot->start_unix_ms <= unix_ms_ + to_ms(1h);
+}
+
+uint64_t MetricCache::limit_for(const MetricId& metric) const {
+  if (is_favoured(metric)) return most_bytes_;
+  uint64_t limit = budget_bytes_;
+  for (const auto& [key, entry] : entries_) {
+    if (!is_favoured(key.metric)) continue;
+    for (const MetricPartPtr& part : entry.parts) limit += part->bytes_counted;
+  }
+  return std::min(limit, most_bytes_);
 }
 
 void MetricCache::drop_views_if(const auto& is_unwanted) {
@@ -64,14 +89,20 @@ PartOrder MetricCache::order_for(StagedPtr live, const Key& key) const {
         part->layout->map().id() != order.live->costs.map().id()) {
       continue;
     }
-    if (other == key) order.earlier = part;
+    if (other == key) {
+      const auto alike =
+          std::ranges::find(entry.parts, basis_key_of(*order.live, key.metric, key.region), &MetricPart::basis_key);
+      order.earlier = key.metric.slot && alike != entry.parts.end() ? *alike : part;
+    }
     if (other <= key || !order.similar_plan) order.similar_plan = part->plan;
   }
   return order;
 }
 
 MetricPartPtr MetricCache::add(const Key& key, std::unique_ptr<MetricPart> part, Instant now) {
-  const size_t bytes = part->bytes;
+  const auto known = entries_.find(key);
+  const bool has_earlier = known != entries_.end() && std::ranges::count(known->second.parts, part->earlier.lock()) > 0;
+  const size_t bytes = part->bytes - (has_earlier ? part->bytes_in_common : 0);
   make_room(bytes, key, now);
   Entry& entry = entries_.try_emplace(key, Entry{.made = now}).first->second;
   part->usage = entry.usage;
@@ -136,7 +167,7 @@ StagedPtr MetricCache::view_with(const Staged& live, const MetricId& metric, IdV
 uint64_t MetricCache::bytes_kept() const {
   uint64_t bytes = 0;
   for (const auto& [key, entry] : entries_) {
-    for (const MetricPartPtr& part : entry.parts) bytes += part->bytes;
+    for (const MetricPartPtr& part : entry.parts) bytes += part->bytes_counted;
   }
   for (const auto& [key, view] : views_) bytes += view.bytes;
   return bytes;
@@ -152,9 +183,13 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
   bytes -= std::min(bytes, bytes_to_inherit(spared));
   const auto rank = [&](const auto& one) {
     const auto& [key, entry] = one;
-    return key == spared || pinned_.contains(key) || entry.usage->is_steady(now) ? Instant::max() : entry.rank();
+    const bool stays = key == spared || pinned_.contains(key) || entry.usage->is_steady(now) ||
+                       kept_.contains(key.metric) ||
+                       (most_bytes_ > budget_bytes_ && is_favoured(key.metric) && !is_favoured(spared.metric) &&
+                        entry.used() > now - kLatelyForSlot);
+    return stays ? Instant::max() : entry.rank();
   };
-  while (bytes_kept() + bytes > budget_bytes_ && entries_.size() > entries_.count(spared)) {
+  while (bytes_kept() + bytes > limit_for(spared.metric) && entries_.size() > entries_.count(spared)) {
     const auto least = std::ranges::min_element(entries_, {}, rank);
     if (rank(*least) == Instant::max()) return Room::kNone;
     const Key key = least->first;
@@ -165,8 +200,8 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
       return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
     });
   }
-  return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept() ? Room::kNow
-                                                                                 : Room::kOnceCallsHaveEnded;
+  const bool has_room = bytes_alive() + bytes <= limit_for(spared.metric) || bytes_alive() == bytes_kept();
+  return has_room ? Room::kNow : Room::kOnceCallsHaveEnded;
 }
 
 bool MetricCache::drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now) {
@@ -180,10 +215,10 @@ bool MetricCache::drop_doubles(uint64_t bytes, const Key& wanted, const StagedPt
       if (other == serving) continue;
       doubles.insert(other);
       keys.insert(key);
-      freed += other->bytes;
+      freed += other->bytes_counted;
     }
   }
-  if (bytes_kept() + bytes > budget_bytes_ + freed) return false;
+  if (bytes_kept() + bytes > limit_for(wanted.metric) + freed) return false;
   for (const Key& key : keys) {
     if (!trim(key, entries_.at(key), {&live, 1}, now)) entries_.erase(key);
   }
@@ -198,6 +233,10 @@ bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> 
   std::erase_if(entry.parts, [&](const MetricPartPtr& part) {
     return std::ranges::none_of(snapshots, [&](const StagedPtr& live) { return serves(*part, *live, key); });
   });
+  for (const MetricPartPtr& part : entry.parts) {
+    if (std::ranges::count(entry.parts, part->earlier.lock()) == 0)
+      *bytes_alive_ += part->bytes - std::exchange(part->bytes_counted, part->bytes);
+  }
   // Old costs would keep alive the live cells that they share, which no budget counts. But plans take long to make.
   if (entry.parts.empty() && newest->layout &&
       snapshots.back()->holds(Home{key_of_map(newest->layout->map().id()), key.region})) {
@@ -205,11 +244,16 @@ bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> 
     const size_t bytes = rest->bytes;
     entry.parts.push_back(counted(std::move(rest), bytes));
   }
-  return !entry.parts.empty() && now - entry.used() <= kLongestIdle;
+  return !entry.parts.empty() && (kept_.contains(key.metric) || now - entry.used() <= kLongestIdle);
 }
 
-void MetricCache::tidy(const Shelf& shelf, Instant now) {
-  const std::vector<StagedPtr> snapshots = shelf.all();
+void MetricCache::tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead) {
+  std::vector<StagedPtr> snapshots = shelf.all();
+  if (snapshots.empty()) return;
+  unix_ms_ = 0;
+  for (const snapshot::pb::Seal& seal : snapshots.back()->snapshot->manifest.seals())
+    unix_ms_ = std::max(unix_ms_, seal.made_unix_ms());
+  if (ahead) snapshots.insert(snapshots.begin(), ahead);
   for (auto entry = entries_.begin(); entry != entries_.end();)
     entry = trim(entry->first, entry->second, snapshots, now) ? std::next(entry) : entries_.erase(entry);
   drop_views_if([&](const Staged& view) {
@@ -229,7 +273,18 @@ void MetricCache::tidy(const Shelf& shelf, Instant now) {
 std::map<MetricId, std::vector<RegionId>> MetricCache::in_demand(Instant now) const {
   std::map<MetricId, std::vector<RegionId>> regions;
   for (const auto& [key, entry] : entries_) {
-    if (entry.is_in_use_since(now - kLately)) regions[key.metric].push_back(key.region);
+    if (entry.is_in_use_since(now - (key.metric.slot ? kLatelyForSlot : kLately)))
+      regions[key.metric].push_back(key.region);
+  }
+  return regions;
+}
+
+std::map<MetricId, std::vector<RegionId>> MetricCache::soon_in_demand(Instant now) const {
+  std::map<MetricId, std::vector<RegionId>> regions;
+  for (const auto& [key, entry] : entries_) {
+    if (!is_favoured(key.metric) || !key.metric.slot || entry.usage->end_was_near() < now - kLatelyForSlot) continue;
+    if (entry.is_in_use_since(now - kLately))
+      regions[{.slot = TimeSlot{key.metric.slot->end_unix_ms()}}].push_back(key.region);
   }
   return regions;
 }

@@ -19,13 +19,17 @@ class MetricCache {
     RegionId region;
   };
 
-  explicit MetricCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  // *Favoured* metrics are those that matching calls go by: the `kept` ones, which are never dropped, and the slots
+  // that start within the hour. They may take the cache up to `most_bytes`, while the others have `budget_bytes`.
+  explicit MetricCache(uint64_t budget_bytes, uint64_t most_bytes = 0, std::set<MetricId> kept = {})
+      : budget_bytes_(budget_bytes), most_bytes_(std::max(budget_bytes, most_bytes)), kept_(std::move(kept)) {}
 
   // Null if there is none.
   StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
   // Of all parts and views, also those that only calls still hold.
   uint64_t bytes_alive() const { return *bytes_alive_; }
-  uint64_t budget_bytes() const { return budget_bytes_; }
+  // The most that the cache may have in all, with a further part of that metric.
+  uint64_t limit_for(const MetricId& metric) const;
 
   // Null unless it serves that snapshot, with its costs if the region is held.
   MetricPartPtr part(const Staged& live, const Key& key) const;
@@ -47,10 +51,12 @@ class MetricCache {
   // For a call that finds no room. Drops the parts for other snapshots that `wanted` has, and those that others have
   // beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
   bool drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now);
-  // Drops what no snapshot on the shelf can use, and what has long been idle.
-  void tidy(const Shelf& shelf, Instant now);
+  // Drops what has long been idle, and what no snapshot on the shelf can use, nor one that is `ahead` of them.
+  void tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead = nullptr);
   // The regions of each metric that calls keep coming back to.
   std::map<MetricId, std::vector<RegionId>> in_demand(Instant now) const;
+  // Likewise of the slots that follow those, where calls are about to need them.
+  std::map<MetricId, std::vector<RegionId>> soon_in_demand(Instant now) const;
 
  private:
   struct Entry {
@@ -69,19 +75,24 @@ class MetricCache {
     size_t bytes = 0;
   };
 
+  bool is_favoured(const MetricId& metric) const;
   uint64_t bytes_kept() const;
   // Of a part without costs, which the next one replaces.
   uint64_t bytes_to_inherit(const Key& key) const;
   // Returns whether the entry is worth keeping.
   bool trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now);
-  // Counts it in bytes_alive() while it lasts.
-  template <typename T>
-  std::shared_ptr<const T> counted(std::unique_ptr<T> value, size_t bytes);
+  // These count it in bytes_alive() while it lasts.
+  StagedPtr counted(std::unique_ptr<Staged> view, size_t bytes);
+  MetricPartPtr counted(std::unique_ptr<MetricPart> part, size_t bytes);
   void drop_views_if(const auto& is_unwanted);
   const overlay::Borders& floors_for(const Staged& live);
   const std::shared_ptr<const overlay::TopCosts>& nearest_top(const MetricId& metric) const;
 
   const uint64_t budget_bytes_;
+  const uint64_t most_bytes_;
+  const std::set<MetricId> kept_;
+  // Of the newest seal, when it was last tidied.
+  int64_t unix_ms_ = 0;
   const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);
   std::map<Key, Entry> entries_;
   std::multiset<Key> pinned_;

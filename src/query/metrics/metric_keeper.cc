@@ -1,6 +1,8 @@
 #include "query/metrics/metric_keeper.h"
 
-#include <set>
+#include <spdlog/spdlog.h>
+
+#include <deque>
 
 #include "client/error_details.h"
 #include "closures/survey.h"
@@ -10,11 +12,14 @@
 #include "query/regions/across_regions.h"
 #include "query/staging/yielding_arena.h"
 #include "snapshot/barrier_format.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {
 
+// How many parts may be made side by side. A plan takes one thread, and an index of each region that it comes to.
+constexpr int kMostLanes = 8;
 // A further metric would wait for longer than its caller does.
 constexpr size_t kMostWaitingMetrics = 16;
 constexpr Duration kRoomPause = 5ms;
@@ -24,13 +29,16 @@ constexpr Duration kTidyingPeriod = 1s;
 constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
 constexpr Duration kLongestHoldUp = 1s;
+constexpr Duration kLongestHoldUpForKept = 3s;
+// For parts that no switch waits for. Each snapshot asks for them again.
+constexpr Duration kBackgroundPatience = 20s;
 // After a part has had to wait for roads, those that have not go first for so long.
 constexpr Duration kOthersGoFirstFor = 2s;
 // For replicas that have yet to stage a snapshot.
 constexpr Duration kStagingPause = 40ms;
 // Customizing has every thread for at most one part in so many of the time, and otherwise a quarter of them.
 constexpr int kRestsForAHaste = 4;
-constexpr Duration kLongestHaste = 1s;
+constexpr Duration kLongestHaste = 2s;
 
 tl::unexpected<Error> too_busy() {
   return tl::unexpected{Error{Code::kResourceExhausted, "too many different metrics are asked of this node", 1s}};
@@ -46,9 +54,14 @@ tl::unexpected<Error> too_wide() {
       {Code::kResourceExhausted, "the call needs more regions than this node's --metric-memory holds; split it"})};
 }
 
-uint64_t likely_bytes(const PartOrder& order) {
-  if (order.earlier && order.earlier->costs) return order.earlier->bytes;
-  return order.live->costs.regions[order.region]->bytes() + order.groundwork.bytes();
+// The newest snapshot as it will be with its next forecasts, or null if it names none. No call may be answered from it.
+StagedPtr with_next_forecasts(const Staged& newest) {
+  std::optional<snapshot::pb::Manifest> manifest = snapshot::with_next_forecasts(newest.snapshot->manifest);
+  if (!manifest) return nullptr;
+  auto ahead = std::make_shared<Staged>(newest);
+  ahead->snapshot = std::make_shared<const snapshot::Snapshot>(snapshot::Snapshot{.manifest = std::move(*manifest)});
+  ahead->costs.labels.clear();
+  return ahead;
 }
 
 }  // namespace
@@ -60,35 +73,52 @@ class MetricKeeper::Workshop {
            const MetricOptions& options)
       : shelf_(shelf),
         blobs_(shelf, feed),
-        cache_(options.budget_bytes),
+        kept_(options.kept),
+        cache_(options.budget_bytes, options.most_bytes, options.kept),
         all_(options.threads),
         few_((options.threads + 3) / 4),
         for_views_((options.threads + 3) / 4),
+        lanes_(std::min(options.threads, kMostLanes)),
         thread_("metrics", options.credentials),
         replicas_(thread_.loop(), views, {.detours = true}),
         scope_(thread_.loop()) {
     scope_.every(kTidyingPeriod, [this] {
-      cache_.tidy(shelf_, scope_.now());
-      if (scope_.now() - surveyed_at_ > kSurveysKeptFor) surveys_ = nullptr;
+      tidy();
+      for (Lane& lane : lanes_) {
+        if (!lane.is_busy && scope_.now() - lane.surveyed_at > kSurveysKeptFor) lane.surveys = nullptr;
+      }
     });
   }
 
   ~Workshop() {
     thread_.stop();
-    customizer_.stop();
+    for (Lane& lane : lanes_) lane.thread.stop();
   }
 
+  // The first goes first. So calls of a metric in demand wait neither for its other regions nor for a flood of others.
+  enum class Need : uint8_t { kUsualCall, kRenewal, kOtherCall, kBackground };
+
   struct Wish {
+    bool is_of_call() const { return !unasked; }
+
     StagedPtr live;
     MetricId metric;
     std::vector<RegionId> regions;
     Instant deadline;
-    // No call asks yet.
-    bool is_renewal = false;
+    // Set if no call asks yet.
+    std::optional<Need> unasked;
+    Instant made = BootClock::now();
   };
 
   MetricBlobs& blobs() { return blobs_; }
   const MetricCache& cache() const { return cache_; }
+  bool keeps_metrics() const { return !kept_.empty(); }
+  // A node that has served one map stays ready through a switch, as a few calls that wait do less harm than no node.
+  bool has_kept_metrics(Home home) const {
+    const std::scoped_lock lock{made_once_mutex_};
+    if (!made_once_) return kept_.empty();
+    return made_once_->first != home.map_key || std::ranges::binary_search(made_once_->second, home.region);
+  }
   void start(Wish wish, Callback<void(Result<StagedPtr>)> done) {
     scope_.spawn(fulfil(std::move(wish), std::move(done)));
   }
@@ -108,8 +138,15 @@ class MetricKeeper::Workshop {
   using Parts = IdVector<RegionId, MetricPartPtr>;
   // With the part's own key, and whether its region is held.
   using Version = std::tuple<Key, uint64_t, bool>;
-  // The first goes first. So calls of a metric in demand wait neither for its other regions nor for a flood of others.
-  enum class Need : uint8_t { kUsualCall, kRenewal, kOtherCall };
+  // A thread that makes one part at a time, with the help of an arena's.
+  struct Lane {
+    net::LoopThread thread{"customizer"};
+    std::shared_ptr<closures::Surveys> surveys;
+    Instant surveyed_at;
+    bool is_busy = false;
+    // What its part is likely to take.
+    uint64_t reserved_bytes = 0;
+  };
   struct Waiting {
     StagedPtr live;
     std::pair<Need, Instant> turn;
@@ -121,7 +158,7 @@ class MetricKeeper::Workshop {
   };
 
   Need need_of(const Wish& wish) const {
-    if (wish.is_renewal) return Need::kRenewal;
+    if (wish.unasked) return *wish.unasked;
     return in_demand_.contains(wish.metric) ? Need::kUsualCall : Need::kOtherCall;
   }
 
@@ -132,20 +169,21 @@ class MetricKeeper::Workshop {
     for (const RegionId region : wish.regions) {
       if (!wish.live->holds(region)) continue;
       const MetricPartPtr kept = cache_.part(*wish.live, {wish.metric, region});
-      bytes += kept ? kept->bytes : likely_bytes(cache_.order_for(wish.live, {wish.metric, region}));
+      bytes += kept ? kept->bytes : cache_.order_for(wish.live, {wish.metric, region}).likely_bytes();
       ++held;
     }
-    return wish.metric.slot && held > 1 && bytes > cache_.budget_bytes();
+    return wish.metric.slot && held > 1 && bytes > cache_.limit_for(wish.metric);
   }
 
   // Ends by the wish's deadline, and leaves nothing in the queue that no other wish waits for.
   net::Task<Result<Parts>> gather(const Wish& wish) {
-    if (!wish.is_renewal && can_never_fit(wish)) co_return too_wide();
-    const std::span<const RegionId> pinned{wish.regions.data(), wish.is_renewal ? 0 : wish.regions.size()};
+    if (wish.is_of_call() && can_never_fit(wish)) co_return too_wide();
+    const std::span<const RegionId> pinned{wish.regions.data(), wish.is_of_call() ? wish.regions.size() : 0};
     for (const RegionId region : pinned) cache_.pin({wish.metric, region});
     std::vector<ComingPart> coming;
     coming.reserve(wish.regions.size());
     for (const RegionId region : wish.regions) coming.push_back(part_for(wish, region));
+    work_off_queue();
     const auto give_up = [coming] {
       for (const ComingPart& part : coming) part.set(too_busy());
     };
@@ -214,7 +252,7 @@ class MetricKeeper::Workshop {
       if (wish.live->id() > waiting.live->id()) waiting.live = wish.live;
       waiting.turn.first = std::min(waiting.turn.first, need_of(wish));
       waiting.outcomes.push_back(outcome);
-      waiting.is_for_call |= !wish.is_renewal;
+      waiting.is_for_call |= wish.is_of_call();
     }
     return outcome;
   }
@@ -243,62 +281,119 @@ class MetricKeeper::Workshop {
   void enqueue(const Wish& wish, const Version& version) {
     std::set<MetricId> metrics{wish.metric};
     for (const auto& [other, waiting] : waiting_) {
-      if (!waiting.is_being_made) metrics.insert(std::get<Key>(other).metric);
+      if (!waiting.is_being_made && waiting.turn.first != Need::kBackground) metrics.insert(std::get<Key>(other).metric);
     }
     if (metrics.size() > kMostWaitingMetrics && need_of(wish) == Need::kOtherCall) return finish(version, too_busy());
-    waiting_[version] = {wish.live, {need_of(wish), scope_.now()}, {}};
-    if (!std::exchange(is_customizing_, true)) scope_.spawn(work_off_queue());
+    waiting_[version] = {wish.live, {need_of(wish), wish.made}, {}};
   }
 
   // A renewal is made beside the part in service, or not at all. A call's part may take that one's place.
   MetricCache::Room make_room(const Key& key, const Waiting& waiting,
                               std::shared_ptr<const overlay::RegionCosts>& salvage) {
-    const uint64_t bytes = likely_bytes(cache_.order_for(waiting.live, key));
+    uint64_t bytes = cache_.order_for(waiting.live, key).likely_bytes();
     const Instant now = scope_.now();
+    if (is_making_parts()) {
+      for (const Lane& lane : lanes_) bytes += lane.reserved_bytes;
+      // Nothing is dropped for a guess, as the parts that are being made may well take less.
+      const bool has_room = cache_.bytes_alive() + bytes <= cache_.limit_for(key.metric);
+      return has_room ? MetricCache::Room::kNow : MetricCache::Room::kOnceCallsHaveEnded;
+    }
     const MetricCache::Room room = cache_.make_room(bytes, key, now, &salvage);
     const bool tries_again =
         room == MetricCache::Room::kNone && waiting.is_for_call && cache_.drop_doubles(bytes, key, waiting.live, now);
     return tries_again ? cache_.make_room(bytes, key, now, &salvage) : room;
   }
 
-  net::Task<> work_off_queue() {
+  bool is_making_parts() const { return std::ranges::any_of(lanes_, &Lane::is_busy); }
+
+  // A part waits for any other version of itself that is being made, as it can share that one's cells. Of parts that
+  // are equally urgent the largest goes first, so that the lanes end together.
+  std::map<Version, Waiting>::iterator next_to_make() {
+    std::set<Key> being_made;
+    for (const auto& [version, waiting] : waiting_) {
+      if (waiting.is_being_made) being_made.insert(std::get<Key>(version));
+    }
+    const bool others_go_first = scope_.now() < lacked_roads_at_ + kOthersGoFirstFor;
+    const auto is_held_up = [&](const auto& one) {
+      return being_made.contains(std::get<Key>(one.first)) ||
+             (one.second.turn.first == Need::kBackground && !being_made.empty());
+    };
+    const auto next = std::ranges::min_element(waiting_, {}, [&](const auto& one) {
+      return std::tuple{is_held_up(one), others_go_first && one.second.lacked_roads, one.second.turn,
+                        -int64_t{one.second.live->costs.map().region(std::get<Key>(one.first).region).segments.size()}};
+    });
+    return next == waiting_.end() || is_held_up(*next) ? waiting_.end() : next;
+  }
+
+  // Starts as many parts as there are lanes and room for.
+  void work_off_queue() {
     using enum MetricCache::Room;
-    Instant had_room = scope_.now();
-    while (!waiting_.empty()) {
-      const bool others_go_first = scope_.now() < lacked_roads_at_ + kOthersGoFirstFor;
-      const auto next = std::ranges::min_element(waiting_, {}, [&](const auto& one) {
-        return std::pair{others_go_first && one.second.lacked_roads, one.second.turn};
-      });
+    while (true) {
+      const auto lane = std::ranges::find(lanes_, false, &Lane::is_busy);
+      const auto next = next_to_make();
+      if (lane == lanes_.end() || next == waiting_.end()) return lacks_room_since_.reset();
       const Version version = next->first;
-      const Key key = std::get<Key>(version);
       std::shared_ptr<const overlay::RegionCosts> salvage;
-      const MetricCache::Room room = make_room(key, next->second, salvage);
-      if (room == kOnceCallsHaveEnded && scope_.now() < had_room + kLongestWaitForRoom) {
-        co_await scope_.sleep(kRoomPause);
-        continue;
-      }
-      const StagedPtr live = next->second.live;
+      const MetricCache::Room room = make_room(std::get<Key>(version), next->second, salvage);
+      if (room == kOnceCallsHaveEnded && (is_making_parts() || waits_for_room())) return;
       if (room != kNow) {
         waiting_.erase(next);
         finish(version, too_full());
         continue;
       }
-      PartOrder order = cache_.order_for(live, key);
+      lacks_room_since_.reset();
+      PartOrder order = cache_.order_for(next->second.live, std::get<Key>(version));
       order.to_overwrite = std::move(salvage);
-      order.surveys = surveys_of(live->costs.map());
-      const auto customized = customize(std::move(order));
-      next->second.is_being_made = true;
-      Result<std::unique_ptr<MetricPart>> part = co_await customized;
-      if (!part || !*part || (surveys_ && surveys_->are_large())) surveys_ = nullptr;
-      if (part && !*part) {
-        put_back(next->second);
-      } else {
-        waiting_.erase(next);
-        finish(version, std::move(part));
-      }
-      had_room = scope_.now();
+      order.surveys = surveys_of(*lane, order.live->costs.map());
+      lane->is_busy = next->second.is_being_made = true;
+      lane->reserved_bytes = order.likely_bytes();
+      scope_.spawn(make(*lane, version, arena_for(version, next->second), std::move(order)));
     }
-    is_customizing_ = false;
+  }
+
+  // Returns false once it has waited for long enough.
+  bool waits_for_room() {
+    lacks_room_since_ = lacks_room_since_.value_or(scope_.now());
+    if (scope_.now() >= *lacks_room_since_ + kLongestWaitForRoom) return false;
+    scope_.cancel(room_timer_);
+    room_timer_ = scope_.after(kRoomPause, [this] { work_off_queue(); });
+    return true;
+  }
+
+  YieldingArena& arena_for(const Version& version, const Waiting& waiting) {
+    if (waiting.turn.first == Need::kBackground) return few_;
+    const bool is_rested = scope_.now() + kRestsForAHaste * kLongestHaste > rested_at_;
+    return is_rested || kept_.contains(std::get<Key>(version).metric) ? all_ : few_;
+  }
+
+  // Time in which several lanes work counts once.
+  void note_work_since(Instant start) {
+    const Instant end = scope_.now();
+    start = std::max(start, std::exchange(worked_until_, end));
+    rested_at_ = std::min(std::max(rested_at_, start) + kRestsForAHaste * (end - start),
+                          end + 2 * kRestsForAHaste * kLongestHaste);
+  }
+
+  net::Task<> make(Lane& lane, Version version, YieldingArena& arena, PartOrder order) {
+    const Instant start = scope_.now();
+    const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
+    lane.thread.loop().post([this, outcome, &arena, order = std::move(order)]() mutable {
+      scope_.post(
+          [outcome, part = customize_in(arena, std::move(order))]() mutable { outcome.set(std::move(part)); });
+    });
+    Result<std::unique_ptr<MetricPart>> part = co_await outcome;
+    if (!part || !*part || lane.surveys->are_large()) lane.surveys = nullptr;
+    lane.is_busy = false;
+    lane.reserved_bytes = 0;
+    Waiting& waiting = waiting_.at(version);
+    if (waiting.turn.first != Need::kBackground) note_work_since(start);
+    if (part && !*part) {
+      put_back(waiting);
+    } else {
+      waiting_.erase(version);
+      finish(version, std::move(part));
+    }
+    work_off_queue();
   }
 
   void put_back(Waiting& waiting) {
@@ -308,30 +403,16 @@ class MetricKeeper::Workshop {
     drop_unwanted();
   }
 
-  std::shared_ptr<closures::Surveys> surveys_of(const map::Map& map) {
-    if (!surveys_ || surveys_->map().id() != map.id()) surveys_ = std::make_shared<closures::Surveys>(map);
-    surveyed_at_ = scope_.now();
-    return surveys_;
+  std::shared_ptr<closures::Surveys> surveys_of(Lane& lane, const map::Map& map) {
+    if (!lane.surveys || lane.surveys->map().id() != map.id()) lane.surveys = std::make_shared<closures::Surveys>(map);
+    lane.surveyed_at = scope_.now();
+    return lane.surveys;
   }
 
-  net::Future<Result<std::unique_ptr<MetricPart>>> customize(PartOrder order) {
-    const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
-    customizer_.loop().post([this, outcome, order = std::move(order)]() mutable {
-      scope_.post([outcome, part = customize_now(std::move(order))]() mutable { outcome.set(std::move(part)); });
-    });
-    return outcome;
-  }
-
-  Result<std::unique_ptr<MetricPart>> customize_now(PartOrder order) {
-    const Instant start = BootClock::now();
+  // On a lane's thread.
+  Result<std::unique_ptr<MetricPart>> customize_in(YieldingArena& arena, PartOrder order) const {
     try {
-      auto part = (start + kRestsForAHaste * kLongestHaste > rested_at_ ? all_ : few_).execute([&] {
-        return customize_part(std::move(order), std::bind_front(&MetricBlobs::get, &blobs_));
-      });
-      const Instant end = BootClock::now();
-      rested_at_ = std::min(std::max(rested_at_, start) + kRestsForAHaste * (end - start),
-                            end + 2 * kRestsForAHaste * kLongestHaste);
-      return part;
+      return arena.execute([&] { return customize_part(std::move(order), blobs_); });
     } catch (const Failure& failure) {  // Of barriers that pass the overlay's limits.
       return error(failure.code(), "{}", failure.what());
     } catch (const std::exception& problem) {
@@ -344,41 +425,96 @@ class MetricKeeper::Workshop {
     under_way_.finish(version, cache_.add(std::get<Key>(version), std::move(*part), scope_.now()));
   }
 
+  void tidy() {
+    const StagedPtr newest = shelf_.newest();
+    if (cache_.bytes_alive() == 0) {
+      ahead_ = nullptr;
+    } else if (!ahead_ || ahead_->id() != newest->id() || ahead_->regions() != newest->regions()) {
+      ahead_ = with_next_forecasts(*newest);
+    }
+    cache_.tidy(shelf_, scope_.now(), ahead_);
+  }
+
   // A part that fails is left to the call that needs it.
   net::Task<> renew(std::promise<void> ended) {
-    cache_.tidy(shelf_, scope_.now());
+    tidy();
     const StagedPtr newest = shelf_.newest();
-    std::vector<net::Future<std::monostate>> renewals;
-    in_demand_.clear();
-    for (auto& [metric, regions] : cache_.in_demand(scope_.now())) {
-      in_demand_.insert(metric);
-      if (!snapshot::check_metric(newest->costs.map(), newest->snapshot->manifest, metric)) continue;
-      std::erase_if(regions, [&](RegionId region) { return !newest->costs.regions.ids().contains(region); });
-      start({newest, metric, std::move(regions), scope_.now() + kRenewalPatience, true},
-            [renewal = renewals.emplace_back()](const auto&) { renewal.set({}); });
+    std::map<MetricId, std::vector<RegionId>> wanted = cache_.in_demand(scope_.now());
+    for (const MetricId& metric : kept_) {
+      std::vector<RegionId>& regions = wanted[metric];
+      std::erase_if(regions, [&](RegionId id) { return newest->costs.regions.ids().contains(id) && newest->holds(id); });
+      std::ranges::copy(newest->regions(), std::back_inserter(regions));
     }
-    for (const auto& renewal : renewals) co_await renewal;
+    std::vector<std::pair<MetricId, net::Future<Result<>>>> renewals;
+    in_demand_.clear();
+    for (auto& [metric, regions] : wanted) {
+      in_demand_.insert(metric);
+      const net::Future<Result<>> renewal = renewals.emplace_back(metric, net::Future<Result<>>{}).second;
+      if (const Result<> known = snapshot::check_metric(newest->costs.map(), newest->snapshot->manifest, metric);
+          !known) {
+        renewal.set(known);
+        continue;
+      }
+      std::erase_if(regions, [&](RegionId region) { return !newest->costs.regions.ids().contains(region); });
+      const Duration patience = kept_.contains(metric) ? kBackgroundPatience : kRenewalPatience;
+      start({newest, metric, regions, scope_.now() + patience, Need::kRenewal},
+            [renewal](const Result<StagedPtr>& view) { renewal.set(view.map([](const StagedPtr&) {})); });
+      if (metric.slot) make_in_background(ahead_, metric, regions);
+    }
+    for (const auto& [metric, regions] : cache_.soon_in_demand(scope_.now())) {
+      for (const StagedPtr& live : {newest, ahead_}) make_in_background(live, metric, regions);
+    }
+    for (const auto& [metric, renewal] : renewals) {
+      const Result<> renewed = co_await renewal;
+      if (kept_.contains(metric)) note_kept(metric, renewed);
+    }
+    if (!kept_.empty()) {
+      const std::scoped_lock lock{made_once_mutex_};
+      made_once_ = {newest->map_key, newest->regions()};
+    }
     ended.set_value();
   }
 
+  void note_kept(const MetricId& metric, const Result<>& renewed) {
+    const std::string problem = renewed ? "" : renewed.error().message;
+    if (std::exchange(problems_of_kept_[metric], problem) != problem && !renewed)
+      spdlog::warn("metric {} cannot be kept, so its calls may fail: {}", metric.name(), problem);
+  }
+
+  // Each region is a wish of its own, so that one which finds no room does not end the others.
+  void make_in_background(const StagedPtr& live, const MetricId& metric, std::span<const RegionId> regions) {
+    for (const RegionId region : regions) {
+      if (live && live->costs.regions.ids().contains(region) && live->holds(region) &&
+          !cache_.part(*live, {metric, region})) {
+        scope_.spawn(gather_unasked({live, metric, {region}, scope_.now() + kBackgroundPatience, Need::kBackground}));
+      }
+    }
+  }
+  net::Task<> gather_unasked(Wish wish) { std::ignore = co_await gather(wish); }
+
   const Shelf& shelf_;
   MetricBlobs blobs_;
+  const std::set<MetricId> kept_;
   MetricCache cache_;
+  // See with_next_forecasts.
+  StagedPtr ahead_;
   net::SharedFetches<Version, Result<MetricPartPtr>> under_way_;
   std::map<Version, Waiting> waiting_;
-  bool is_customizing_ = false;
   // At the last renewal.
   std::set<MetricId> in_demand_;
-  std::shared_ptr<closures::Surveys> surveys_;
-  Instant surveyed_at_;
+  std::map<MetricId, std::string> problems_of_kept_;
+  mutable std::mutex made_once_mutex_;
+  std::optional<std::pair<MapKey, std::vector<RegionId>>> made_once_;
   Instant lacked_roads_at_;
-  // Only the customizer touches these three.
+  std::optional<Instant> lacks_room_since_;
+  net::TimerId room_timer_{};
+  Instant rested_at_;
+  Instant worked_until_;
   YieldingArena all_;
   YieldingArena few_;
-  Instant rested_at_;
   YieldingArena for_views_;
+  std::deque<Lane> lanes_;
   net::LoopThread thread_;
-  net::LoopThread customizer_{"customizer"};
   client::Balancer replicas_;
   net::Scope scope_;
 };
@@ -405,8 +541,12 @@ void MetricKeeper::provide_border(const pb::BorderRequest& request, Instant dead
 
 void MetricKeeper::renew() {
   workshop_->blobs().follow_shelf();
-  if (bytes() != 0) workshop_->start_renewal().wait_for(kLongestHoldUp);
+  const bool keeps_metrics = workshop_->keeps_metrics();
+  if (keeps_metrics || bytes() != 0)
+    workshop_->start_renewal().wait_for(keeps_metrics ? kLongestHoldUpForKept : kLongestHoldUp);
 }
+
+bool MetricKeeper::has_kept_metrics(Home region) const { return workshop_->has_kept_metrics(region); }
 
 uint64_t MetricKeeper::bytes() const { return workshop_->cache().bytes_alive(); }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/view_source.h"
 #include "net/byte_budget.h"
 #include "net/loop_thread.h"
@@ -14,10 +16,14 @@ struct MetricOptions {
   net::Credentials credentials;
   // Those that answer calls.
   int threads = 1;
+  // As for MetricCache.
   uint64_t budget_bytes = 0;
+  uint64_t most_bytes = 0;
+  // These are made for every held region and every snapshot, before any call asks. None has a slot.
+  std::set<MetricId> kept;
 };
 
-// Gives calls the costs of the metrics that are not live. It customizes held regions on demand, one at a time and on
+// Gives calls the costs of the metrics that are not live. It customizes held regions on demand, side by side and on
 // threads that give way to calls, and asks replicas for the borders of the others. Every method may be called from any
 // thread.
 class MetricKeeper {
@@ -37,8 +43,11 @@ class MetricKeeper {
   void provide_border(const pb::BorderRequest& request, Instant deadline,
                       Callback<void(Result<pb::BorderResponse>)> done);
   // Call it when the shelf has changed. It makes what is in demand for the newest snapshot, and blocks meanwhile for up
-  // to a second. Putting the switch off by that spares those calls a wait at every snapshot.
+  // to a second, or three with kept metrics. Putting the switch off by that spares those calls a wait. It goes on in
+  // the background with the slots of the next forecasts.
   void renew();
+  // Whether the kept metrics have been made once for a held region, or could not be.
+  bool has_kept_metrics(Home region) const;
 
   uint64_t bytes() const;
   // For the answers that calls hold while they wait for a further slot.

@@ -18,6 +18,10 @@ bool MetricView::need(std::span<const RegionId> regions) {
   return is_ready();
 }
 
+void MetricView::note_end_is_near() const {
+  for (const RegionId region : needed_) view_->parts[region]->usage->note_end_is_near(tools_.scope.now());
+}
+
 net::Task<Result<>> MetricView::make_ready(Instant deadline) {
   if (is_ready()) co_return Result<>{};
   // Or the keeper might wait for this call to give up parts that it does not need.

@@ -19,6 +19,8 @@ class MetricView {
 
   // Returns is_ready().
   bool need(std::span<const RegionId> regions);
+  // Asks for the following slot to be made in the background, for those regions. Only while it is ready.
+  void note_end_is_near() const;
   net::Task<Result<>> make_ready(Instant deadline);
 
  private:

@@ -73,22 +73,23 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   if (!grounds.uses_traffic) return;
   const Sources sources = sources_of(snapshot, grounds);
   const bool is_live = sources.has_today;
+  const snapshot::Snapshot& dating = snapshot.dating(is_live && grounds.slot);
   const snapshot::PlaceIndex::Oldest places =
-      is_live ? snapshot.places_for(grounds.profile).oldest_of(grounds.points, grounds.passed)
+      is_live ? dating.places_for(grounds.profile).oldest_of(grounds.points, grounds.passed)
               : snapshot::PlaceIndex::Oldest{};
-  if (const snapshot::PlaceIndex& index = snapshot.places_for(grounds.profile); is_live && index.has_vendors()) {
+  if (const snapshot::PlaceIndex& index = dating.places_for(grounds.profile); is_live && index.has_vendors()) {
     index.name_vendors(grounds.points, citation);
     index.name_vendors(grounds.passed, citation);
   }
   Instant oldest = std::min(now, places.as_of);
   std::string reason;
   const auto count = [&](RegionId region) {
-    snapshot::Freshness freshness = snapshot.freshness[region];
-    if (is_live && freshness.complete_as_of) *freshness.complete_as_of -= snapshot.seal(region).loan_lag_ms() * 1ms;
+    snapshot::Freshness freshness = dating.freshness[region];
+    if (is_live && freshness.complete_as_of) *freshness.complete_as_of -= dating.seal(region).loan_lag_ms() * 1ms;
     if (!grounds.points.empty() || !is_live) freshness.fixes_as_of = now;
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
-    if (reason.empty() && is_live) reason = reason_in_jams(snapshot, region, now);
+    if (reason.empty() && is_live) reason = reason_in_jams(dating, region, now);
     if (reason.empty() && snapshot.is_overdue(region, now))
       reason = fmt::format("an override should have started or ended in region {}, whose snapshots are late", region);
   };

@@ -27,6 +27,7 @@ struct Grounds {
 // Names the snapshot and the answer's age, which is the greatest of its places' ages and the age of the processing. It
 // is degraded if that is over `degraded_after` or unknown, or if it may rest on a jam that is over ten minutes old.
 // It is degraded too while the start or end of an override is overdue.
+// A slot that uses today's traffic is as old as its regions' forecasts are.
 // An answer from the week alone has the age of the processing, and is also degraded where there is no history.
 void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation);

@@ -30,7 +30,7 @@ class Replier {
     Result<typename J::Response> response = job.reply();
     places_.clear();
     job.append_places(places_);
-    const std::span<const Coordinate> passed = places_on_the_way(job, response, staged.snapshot->places_for(profile));
+    const std::span<const Coordinate> passed = places_on_the_way(job, response, staged.places_for(profile));
     constexpr bool kUsesTraffic = ChoosesCosts<typename J::Request>;
     // "No route" is an answer too, and rests on every region.
     const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{},

@@ -46,6 +46,10 @@ struct Staged {
   bool holds(Home home) const { return home.map_key == map_key && home.region.valid() && holds(home.region); }
   // If not, the region is not held, and its border has only lower bounds. See MetricView.
   bool is_exact(RegionId region) const { return parts.empty() || parts[region] != nullptr; }
+  // Those by which its answers are dated.
+  const snapshot::PlaceIndex& places_for(Profile profile) const {
+    return snapshot->dating(metric.slot.has_value()).places_for(profile);
+  }
   // Those that it holds, ascending.
   std::vector<RegionId> regions() const;
 

@@ -14,6 +14,8 @@
 #include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/packed_bytes.h"
+#include "snapshot/sealed_speeds.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::snapshot {
@@ -185,7 +187,53 @@ pb::Manifest for_metrics(pb::Manifest manifest) {
     seal.clear_replay_from();
     seal.clear_checkpoint();
   }
+  for (pb::RegionForecasts& own : *manifest.mutable_forecasts()) {
+    own.clear_next();
+    if (own.has_current()) own.mutable_current()->mutable_seal()->clear_places();
+  }
   return manifest;
+}
+
+// The snapshot whose live speeds are those of the region's forecast, if it is in the same day's folder. Otherwise that
+// has the forecast's blobs.
+std::optional<SnapshotId> archived_origin(const fs::path& folder, const pb::Manifest& manifest, RegionId region) {
+  const pb::Forecast* const forecast = forecast_of(manifest, region);
+  if (forecast == nullptr) return std::nullopt;
+  const fs::path file = snapshot_file(folder, forecast->snapshot());
+  const bool is_there = file.parent_path() == snapshot_file(folder, manifest.id()).parent_path() && fs::exists(file);
+  return is_there ? std::optional{forecast->snapshot()} : std::nullopt;
+}
+
+std::vector<store::BlobHash> blobs_to_archive(const fs::path& folder, const pb::Manifest& manifest) {
+  std::vector<store::BlobHash> blobs = blobs_for_metrics(manifest);
+  for (int index = 0; index < manifest.forecasts_size(); ++index) {
+    const pb::Forecast* const forecast = forecast_of(manifest, RegionId(index));
+    if (forecast != nullptr && forecast->snapshot() != manifest.id() &&
+        !archived_origin(folder, manifest, RegionId(index))) {
+      std::ranges::copy(speed_blobs(forecast->seal()), std::back_inserter(blobs));
+    }
+  }
+  return blobs;
+}
+
+// Reads a snapshot's live conditions, and shows `visit` those of each snapshot that it rests on, and its own.
+Archived read_chain(const fs::path& folder, SnapshotId id, const auto& visit) {
+  std::vector<pb::ArchivedSnapshot> chain{read_snapshot(folder, id)};
+  // Files that were written again can make a chain longer than kMaxChainLength, and a damaged one can close it.
+  while (chain.back().base() != 0 && std::ranges::count(chain, chain.back().base(), &pb::ArchivedSnapshot::id) == 0) {
+    chain.push_back(read_snapshot(folder, chain.back().base()));
+  }
+
+  Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
+  archived.rule = &map::snap_rule_of(std::max(chain.front().version(), 1U));
+  archived.grounds = bytes_in(grounds_file(folder, id));
+  for (; !chain.empty(); chain.pop_back()) {
+    if (!apply(chain.back(), archived)) {
+      fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
+    }
+    visit(chain.back().id(), archived);
+  }
+  return archived;
 }
 
 }  // namespace
@@ -246,7 +294,7 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   stored.set_rules_hash(rules_hash_of(whole));
   *stored.mutable_overrides() = list_overrides(snapshot);
   write_file(manifest_file(folder_, snapshot.id()), with_checksum(for_metrics(snapshot.manifest).SerializeAsString()));
-  for (const store::BlobHash hash : blobs_for_metrics(snapshot.manifest)) {
+  for (const store::BlobHash hash : blobs_to_archive(folder_, snapshot.manifest)) {
     const fs::path copy = blob_file(folder_, snapshot.id(), hash);
     // Weeks are large, so a copy is read back only once for each chain.
     if (chain_length_ == 0 ? read_blob(folder_, snapshot.id(), hash).has_value() : fs::exists(copy)) continue;
@@ -314,25 +362,28 @@ fs::path grounds_file(const fs::path& folder, SnapshotId id) {
 }
 
 Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& metric) {
-  std::vector<pb::ArchivedSnapshot> chain{read_snapshot(folder, id)};
-  // Files that were written again can make a chain longer than kMaxChainLength, and a damaged one can close it.
-  while (chain.back().base() != 0 && std::ranges::count(chain, chain.back().base(), &pb::ArchivedSnapshot::id) == 0) {
-    chain.push_back(read_snapshot(folder, chain.back().base()));
-  }
-
-  Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
-  archived.rule = &map::snap_rule_of(std::max(chain.front().version(), 1U));
-  archived.grounds = bytes_in(grounds_file(folder, id));
-  for (; !chain.empty(); chain.pop_back()) {
-    if (!apply(chain.back(), archived)) {
-      fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
-    }
-  }
-  if (metric.has_live_costs()) return archived;
+  if (metric.has_live_costs()) return read_chain(folder, id, [](SnapshotId, const Conditions&) {});
+  // A snapshot that is missing is named before its manifest.
+  read_snapshot(folder, id);
   const auto manifest = read_file<pb::Manifest>(manifest_file(folder, id), id);
+  std::multimap<SnapshotId, RegionId> wanted;
+  for (int index = 0; index < manifest.seals_size(); ++index) {
+    const std::optional<SnapshotId> origin = archived_origin(folder, manifest, RegionId(index));
+    if (origin && lags_behind_seal(manifest, RegionId(index), metric)) wanted.emplace(*origin, RegionId(index));
+  }
+  KnownSpeeds known;
+  const auto collect = [&](SnapshotId origin, const Conditions& then) {
+    while (const auto one = wanted.extract(origin)) {
+      const IdRange<SegmentId> own = then.map.region(one.mapped()).segments;
+      known[one.mapped()] = {{then.speeds.begin() + own.first.value, then.speeds.begin() + own.last.value},
+                             {then.waits.begin() + own.first.value, then.waits.begin() + own.last.value}};
+    }
+  };
+  Archived archived = read_chain(folder, id, collect);
+  while (!wanted.empty()) read_chain(folder, wanted.rbegin()->first, collect);
   Conditions& conditions = archived;
-  conditions =
-      value_or_fail(conditions_under(metric, std::move(conditions), manifest, std::bind_front(read_blob, folder, id)));
+  conditions = value_or_fail(
+      conditions_under(metric, std::move(conditions), manifest, std::bind_front(read_blob, folder, id), known));
   return archived;
 }
 

@@ -2,8 +2,8 @@
 // no cluster at hand. Each day's folder stands alone, and may be moved or deleted.
 //
 // Beside each ID.speeds (see snapshot.proto) is ID.manifest, a Manifest with what other metrics follow from. The blobs
-// of its overrides and weeks are in that day's folder as HASH.blob. About once a minute there is an ID.grounds too: see
-// tools/speeds/grounds.h.
+// of its overrides and weeks are in that day's folder as HASH.blob. So are a forecast's speeds, unless the folder has
+// the snapshot that they were taken from. About once a minute there is an ID.grounds too: see tools/speeds/grounds.h.
 #pragma once
 
 #include <filesystem>

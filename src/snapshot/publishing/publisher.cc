@@ -14,6 +14,7 @@
 #include "snapshot/publishing/snapshot_ids.h"
 #include "snapshot/week/week_damage.h"
 #include "snapshot/weights/forecast.h"
+#include "snapshot/weights/forecast_seals.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -331,9 +332,29 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
   co_return co_await commit(round, std::move(*snapshot));
 }
 
+// A forecast's blobs may be among those that are lost, and its age cannot be told without an agreed time.
+void Publisher::name_forecasts(Snapshot& snapshot) const {
+  pb::Manifest& manifest = snapshot.manifest;
+  const Result<map::Map> map = maps_.find(manifest.map());
+  const Result<Calendar::Now> now = calendar_.now();
+  // It is read second, so that a pause in between can only make a forecast count as older.
+  const Instant instant = scope_.now();
+  if (level_of(manifest) < kClusterTimeLevel || (map && map->segments().size() < kLeastSegmentsForForecasts) ||
+      blobs_lost_ || !now || !calendar_.check_agreed()) {
+    return manifest.clear_forecasts();
+  }
+  std::vector<std::optional<Stamp>> complete(manifest.seals_size());
+  for (const RegionId region : snapshot.freshness.ids()) {
+    if (const std::optional<Instant> then = snapshot.freshness[region].complete_as_of)
+      complete[region.value] = now->moment.stamp - std::chrono::ceil<std::chrono::milliseconds>(instant - *then);
+  }
+  advance_forecasts(manifest, now->moment.stamp, complete);
+}
+
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   note_lingering(round.basis.committed().overrides(), snapshot.manifest);
   if (blobs_lost_) forget_ended_speeds(*snapshot.manifest.mutable_overrides());
+  name_forecasts(snapshot);
   store::Manifest stored = to_stored(snapshot.manifest);
   if (const SealOrders* next = switcher_.orders()) keep_probes_for(*next, stored);
   known_ids_.insert(stored.id);

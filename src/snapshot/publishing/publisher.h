@@ -73,6 +73,7 @@ class Publisher {
   net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);
+  void name_forecasts(Snapshot& snapshot) const;
   net::Task<Result<>> commit(const Round& round, Snapshot snapshot);
 
   store::StoreClient& store_;

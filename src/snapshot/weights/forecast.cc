@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "snapshot/format.h"
 #include "snapshot/week/usual_reader.h"
+#include "snapshot/weights/forecast_seals.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -40,10 +41,6 @@ struct Horizon {
   Slot then;
   int64_t step;
 };
-
-const pb::Seal& seal_of(const pb::Manifest& manifest, RegionId region) {
-  return manifest.seals(static_cast<int>(region.value));
-}
 
 const pb::Week& week_in_use(const pb::Seal& seal) {
   return is_in_use(seal.week(), seal.made_unix_ms()) ? seal.week() : pb::Week::default_instance();
@@ -97,13 +94,13 @@ std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
 }
 
 std::vector<store::BlobHash> forecast_blobs(const pb::Manifest& manifest, RegionId region) {
-  return blobs_in_use(week_in_use(seal_of(manifest, region)));
+  return blobs_in_use(week_in_use(seal_for_slots(manifest, region)));
 }
 
 size_t Groundwork::bytes() const { return usual ? std::span{usual->roads}.size_bytes() : 0; }
 
 uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region) {
-  const pb::Week& week = week_in_use(seal_of(manifest, region));
+  const pb::Week& week = week_in_use(seal_for_slots(manifest, region));
   uint64_t key = mix64(mix64(hash64(manifest.map()) + region.value) + week.index());
   for (const store::BlobHash roads : week.roads()) key = mix64(key + roads);
   for (const store::BlobHash roads : week.fit().roads()) key = mix64(key + roads + week.fit().rhythms());
@@ -111,7 +108,7 @@ uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region) {
 }
 
 ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int64_t slot_start_unix_ms) {
-  const pb::Seal& seal = seal_of(manifest, region);
+  const pb::Seal& seal = seal_for_slots(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
   ForecastBasis basis{.kept = horizon.kept(level_of(manifest)),
                       .uses_today = horizon.kept(level_of(manifest)) > 0,
@@ -132,7 +129,7 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
 Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest, RegionId region,
                               int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs,
                               Groundwork* known) {
-  const pb::Seal& seal = seal_of(manifest, region);
+  const pb::Seal& seal = seal_for_slots(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
   const float kept = horizon.kept(level_of(manifest));
   std::vector<Slot> slots{horizon.then};

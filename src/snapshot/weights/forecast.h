@@ -49,9 +49,9 @@ struct Groundwork {
 };
 uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region);
 
-// `today` is the seal's speeds, and is read only if the basis `uses_today`. A segment that is closed there counts as
-// usual, and none comes out closed. Works in the caller's TBB arena, but calls `blobs` only on the caller's thread.
-// `known` is used if it fits, and else replaced.
+// `today` has the speeds of seal_for_slots, and is read only if the basis `uses_today`. A segment that is closed there
+// counts as usual, and none comes out closed. Works in the caller's TBB arena, but calls `blobs` only on the caller's
+// thread. `known` is used if it fits, and else replaced.
 Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest, RegionId region,
                               int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs,
                               Groundwork* known = nullptr);

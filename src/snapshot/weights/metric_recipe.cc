@@ -9,6 +9,7 @@
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/sealed_speeds.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/rules_time.h"
 #include "snapshot/weights/slot_speeds.h"
 
@@ -32,7 +33,7 @@ Result<std::vector<SegmentId>> closed_in(const map::Map& map, TimeSlot slot, con
   std::vector<SegmentId> closed;
   for (const pb::Override* entry : slot_overrides(table)) {
     if (!may_close(*entry) || !is_in_force_in(*entry, slot)) continue;
-    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(*entry, blobs);
+    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(entry->blob(), blobs);
     if (!speeds) return error_of(speeds);
     for (const SetSpeed& set : *speeds) {
       if (set.speed.is_closed() && holds_in_slots(*entry, map.region_of(set.segment))) closed.push_back(set.segment);
@@ -53,11 +54,18 @@ RegionSpeeds without_walks(const map::Map& map, IdRange<SegmentId> region, Regio
 
 // Writes the region's speeds and waits over the live ones, and returns its barriers.
 Result<std::shared_ptr<const map::Barriers>> convert_region(const MetricRecipe& recipe, RegionId region,
-                                                            Conditions& conditions) {
+                                                            const KnownSpeeds& known, Conditions& conditions) {
   const IdRange<SegmentId> own = recipe.map.region(region).segments;
   const auto speeds = conditions.speeds.begin() + own.first.value;
   const auto waits = conditions.waits.begin() + own.first.value;
-  Result<RegionSpeeds> made = recipe.speeds(region, {{speeds, speeds + own.size()}, {waits, waits + own.size()}});
+  Result<RegionSpeeds> today = RegionSpeeds{{speeds, speeds + own.size()}, {waits, waits + own.size()}};
+  if (lags_behind_seal(recipe.manifest, region, recipe.metric)) {
+    today = known.contains(region)
+                ? known.at(region)
+                : read_speeds(recipe.map, region, seal_for_slots(recipe.manifest, region), recipe.blobs);
+  }
+  if (!today) return error_of(today);
+  Result<RegionSpeeds> made = recipe.speeds(region, *today);
   if (!made) return error_of(made);
   made->waits.resize(own.size());
   std::ranges::copy(made->speeds, speeds);
@@ -77,6 +85,21 @@ Result<> check_metric(const map::Map& map, const pb::Manifest& manifest, const M
   if (metric.avoid.has(Avoid::kToll) && map.version() < 4)
     return error(Code::kFailedPrecondition, "avoid: a map from before 0.9.0 knows no tolls; build it again");
   return {};
+}
+
+bool lags_behind_seal(const pb::Manifest& manifest, RegionId region, const MetricId& metric) {
+  return metric.slot && forecast_basis(manifest, region, metric.slot->start_unix_ms).uses_today &&
+         speed_blobs(seal_for_slots(manifest, region)) != speed_blobs(manifest.seals(static_cast<int>(region.value)));
+}
+
+Result<RegionSpeeds> read_speeds(const map::Map& map, RegionId region, const pb::Seal& seal, const BlobSource& blobs) {
+  SealedSpeeds speeds;
+  for (const store::BlobHash hash : speed_blobs(seal)) {
+    const Result<> added =
+        blobs(hash).and_then([&](const store::Bytes& blob) { return speeds.add(map, region, *blob); });
+    if (!added) return error_of(added);
+  }
+  return speeds.values();
 }
 
 uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricId& metric) {
@@ -111,13 +134,13 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
   return barred;
 }
 
-Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& live, Groundwork* known) const {
-  if (!metric.slot) return live;
+Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& today, Groundwork* known) const {
+  if (!metric.slot) return today;
   if (level_of(manifest) < 2 || !row_of(map.profile_of(region)).can_be_pushed())
-    return slot_speeds(map, manifest, region, *metric.slot, live, blobs, known);
+    return slot_speeds(map, manifest, region, *metric.slot, today, blobs, known);
   const IdRange<SegmentId> own = map.region(region).segments;
   Result<RegionSpeeds> made =
-      slot_speeds(map, manifest, region, *metric.slot, without_walks(map, own, live), blobs, known);
+      slot_speeds(map, manifest, region, *metric.slot, without_walks(map, own, today), blobs, known);
   if (made)
     map::slow_to_walking(map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes).walked, own,
                          made->speeds);
@@ -125,8 +148,8 @@ Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& l
 }
 
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
-                                    const BlobSource& blobs) {
-  if (const Result<> known = check_metric(live.map, manifest, metric); !known) return error_of(known);
+                                    const BlobSource& blobs, const KnownSpeeds& known) {
+  if (const Result<> exists = check_metric(live.map, manifest, metric); !exists) return error_of(exists);
   if (metric.has_live_costs()) return live;
   const map::MapBarriers live_barriers = std::exchange(live.barriers, {});
   const MetricRecipe recipe{live.map, manifest, live_barriers, blobs, metric};
@@ -134,7 +157,7 @@ Result<Conditions> conditions_under(const MetricId& metric, Conditions live, con
   live.waits.resize(live.speeds.size());
   IdVector<RegionId, Result<std::shared_ptr<const map::Barriers>>> barriers(live.map.regions().size());
   tbb::parallel_for(0U, live.map.regions().size(), [&](uint32_t region) {
-    barriers[RegionId{region}] = convert_region(recipe, RegionId{region}, live);
+    barriers[RegionId{region}] = convert_region(recipe, RegionId{region}, known, live);
   });
   for (const RegionId region : live.map.regions()) {
     if (!barriers[region]) return error_of(barriers[region]);
@@ -148,18 +171,22 @@ std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, Region
   for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
     if (may_close(*entry) || sets_speeds_in(*entry, region)) blobs.push_back(entry->blob());
   }
+  if (const pb::Forecast* forecast = forecast_of(manifest, region))
+    std::ranges::copy(forecast->seal().overrides(), std::back_inserter(blobs));
   return blobs;
 }
 
 std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest) {
   std::vector<store::BlobHash> blobs;
   if (level_of(manifest) < 1) return blobs;
-  for (int region = 0; region < manifest.seals_size(); ++region)
-    std::ranges::copy(forecast_blobs(manifest, RegionId(region)), std::back_inserter(blobs));
-  for (const pb::Override* entry : slot_overrides(manifest.overrides())) blobs.push_back(entry->blob());
-  for (const pb::Seal& seal : manifest.seals()) {
-    if (seal.jams() != 0) blobs.push_back(seal.jams());
+  for (int index = 0; index < manifest.seals_size(); ++index) {
+    const RegionId region(index);
+    std::ranges::copy(forecast_blobs(manifest, region), std::back_inserter(blobs));
+    if (const pb::Forecast* forecast = forecast_of(manifest, region))
+      std::ranges::copy(forecast->seal().overrides(), std::back_inserter(blobs));
+    if (const store::BlobHash jams = seal_for_slots(manifest, region).jams(); jams != 0) blobs.push_back(jams);
   }
+  for (const pb::Override* entry : slot_overrides(manifest.overrides())) blobs.push_back(entry->blob());
   return blobs;
 }
 

@@ -5,6 +5,8 @@
 // level, so any change to them needs a new level.
 #pragma once
 
+#include <map>
+
 #include "closures/barred.h"
 #include "snapshot/conditions.h"
 #include "snapshot/weights/forecast.h"
@@ -14,13 +16,18 @@ namespace kestrel::snapshot {
 // Fails with `failed_precondition` if the snapshot has no such metric.
 Result<> check_metric(const map::Map& map, const pb::Manifest& manifest, const MetricId& metric);
 
+// Whether the metric needs the speeds of the region's forecast, and those are not the live ones.
+bool lags_behind_seal(const pb::Manifest& manifest, RegionId region, const MetricId& metric);
+Result<RegionSpeeds> read_speeds(const map::Map& map, RegionId region, const pb::Seal& seal, const BlobSource& blobs);
+
 // Under two snapshots that give one key, a region has the same speeds and barriers in that metric.
 uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricId& metric);
 
 // For a metric that lacks the live costs. Calls fail as `blobs` does.
 struct MetricRecipe {
   Result<closures::Barred> barred(RegionId region) const;
-  Result<RegionSpeeds> speeds(RegionId region, const RegionSpeeds& live, Groundwork* known = nullptr) const;
+  // `today` has the forecast's speeds if the metric lags behind the seal, and else the live ones.
+  Result<RegionSpeeds> speeds(RegionId region, const RegionSpeeds& today, Groundwork* known = nullptr) const;
 
   const map::Map& map;
   const pb::Manifest& manifest;
@@ -29,13 +36,16 @@ struct MetricRecipe {
   MetricId metric;
 };
 
+// The speeds of some regions' forecasts.
+using KnownSpeeds = std::map<RegionId, RegionSpeeds>;
+
 // For the whole map, and any metric.
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
-                                    const BlobSource& blobs);
+                                    const BlobSource& blobs, const KnownSpeeds& known = {});
 
-// Those that a region's slots may read, besides its forecast_blobs and its seal's jams.
+// Those that a region's slots may read, besides its forecast_blobs, and the speeds and jams of seal_for_slots.
 std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, RegionId region);
-// All that any of the snapshot's metrics may ask `blobs` for.
+// All that any of the snapshot's metrics may ask `blobs` for, if the forecasts' speeds are known.
 std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest);
 
 }  // namespace kestrel::snapshot

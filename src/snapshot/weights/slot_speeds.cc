@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/slot_overrides.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/layers.h"
 
 namespace kestrel::snapshot {
@@ -23,10 +24,12 @@ struct Minutes {
 
 // An override of one region, as one slot has it.
 struct Layer {
+  store::BlobHash blob = 0;
+  // Null if it only stands for what a forecast includes.
   const pb::Override* entry = nullptr;
   // At any time in the slot.
   bool is_in_force = false;
-  // The live speeds include it.
+  // Today's speeds include it.
   bool is_sealed = false;
   // Those that it covers whole.
   Minutes minutes;
@@ -42,15 +45,20 @@ Minutes minutes_that_count(const pb::Seal& seal, TimeSlot slot) {
 
 // In order, and without their speeds.
 std::vector<Layer> layers_of(const pb::Manifest& manifest, RegionId region, TimeSlot slot, bool uses_today) {
-  const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+  const pb::Seal& seal = seal_for_slots(manifest, region);
   const std::set<uint64_t> sealed{seal.overrides().begin(), seal.overrides().end()};
   const auto minute_at = [&](int64_t unix_ms) {
     return static_cast<int>(std::clamp<int64_t>((unix_ms - slot.start_unix_ms) / kMinuteMs, 0, TimeSlot::kMinutes));
   };
   std::vector<Layer> layers;
+  // A forecast may include overrides that have long left the table, so it lists its own.
+  const bool has_forecast = forecast_of(manifest, region) != nullptr;
+  if (has_forecast && uses_today) {
+    for (const store::BlobHash blob : seal.overrides()) layers.push_back({.blob = blob, .is_sealed = true});
+  }
   for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
-    Layer layer{entry, is_in_force_in(*entry, slot)};
-    const bool is_of_today = uses_today && !is_pending(*entry);
+    Layer layer{entry->blob(), entry, is_in_force_in(*entry, slot)};
+    const bool is_of_today = uses_today && !has_forecast && !is_pending(*entry);
     if (!sets_speeds_in(*entry, region) || (!layer.is_in_force && !is_of_today)) continue;
     layer.is_sealed = is_of_today && sealed.contains(entry->blob());
     const bool has_begun = !is_pending(*entry) && seal.made_unix_ms() < slot.end_unix_ms();
@@ -197,8 +205,8 @@ bool sets_speeds_in(const pb::Override& entry, RegionId region) {
   return holds_in_slots(entry, region) && entry.about().action() != kVendorAction;
 }
 
-Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs) {
-  return blobs(entry.blob()).and_then([](const store::Bytes& blob) { return decode_override(*blob); });
+Result<std::vector<SetSpeed>> speeds_set_by(store::BlobHash override_blob, const BlobSource& blobs) {
+  return blobs(override_blob).and_then([](const store::Bytes& blob) { return decode_override(*blob); });
 }
 
 uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot slot) {
@@ -207,14 +215,15 @@ uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot
   const auto add = [&key](uint64_t value) { key = mix64(key + value); };
   const std::vector<Layer> layers = layers_of(manifest, region, slot, basis.uses_today);
   for (const Layer& layer : layers) {
-    add(layer.entry->blob());
+    add(layer.blob);
+    if (layer.entry == nullptr) continue;
     for (const bool mark : {layer.is_in_force, layer.is_sealed, basis.uses_today && is_pending(*layer.entry),
                             layer.entry->about().start_unix_ms() == 0})
       add(mark ? 1 : 0);
     add(layer.minutes.first);
     add(layer.minutes.end);
   }
-  const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+  const pb::Seal& seal = seal_for_slots(manifest, region);
   if (basis.uses_today) add(seal.jams());
   const Minutes minutes = minutes_that_count(seal, slot);
   if (split(minutes, layers).size() > 1) add(minutes.first);
@@ -222,25 +231,25 @@ uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot
 }
 
 Result<RegionSpeeds> slot_speeds(const map::Map& map, const pb::Manifest& manifest, RegionId region, TimeSlot slot,
-                                 const RegionSpeeds& live, const BlobSource& blobs, Groundwork* known) {
-  const Foresee foresee = [&](const RegionSpeeds& today) {
-    return forecast(map, manifest, region, slot.start_unix_ms, today, blobs, known);
+                                 const RegionSpeeds& today, const BlobSource& blobs, Groundwork* known) {
+  const Foresee foresee = [&](const RegionSpeeds& measured) {
+    return forecast(map, manifest, region, slot.start_unix_ms, measured, blobs, known);
   };
   const IdRange<SegmentId> own = map.region(region).segments;
   const ForecastBasis basis = forecast_basis(manifest, region, slot.start_unix_ms);
   std::vector<Layer> layers = layers_of(manifest, region, slot, basis.uses_today);
-  if (layers.empty()) return foresee(live);
+  if (layers.empty()) return foresee(today);
   for (Layer& layer : layers) {
-    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(*layer.entry, blobs);
+    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(layer.blob, blobs);
     if (!speeds) return error_of(speeds);
     std::ranges::copy(speeds_within(*speeds, own), std::back_inserter(layer.speeds));
   }
-  if (level_of(manifest) < 2) return speeds_at_level_1(layers, own, live, foresee);
-  const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+  if (level_of(manifest) < 2) return speeds_at_level_1(layers, own, today, foresee);
+  const pb::Seal& seal = seal_for_slots(manifest, region);
   const Result<std::vector<uint8_t>> jams =
       basis.uses_today && seal.jams() != 0 ? jams_of(seal, own.size(), blobs) : std::vector<uint8_t>(own.size());
   if (!jams) return error_of(jams);
-  return ranked_speeds(layers, own, minutes_that_count(seal, slot), basis.kept, live, *jams, foresee);
+  return ranked_speeds(layers, own, minutes_that_count(seal, slot), basis.kept, today, *jams, foresee);
 }
 
 }  // namespace kestrel::snapshot

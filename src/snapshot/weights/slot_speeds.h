@@ -13,13 +13,13 @@ namespace kestrel::snapshot {
 // At any time in it.
 bool is_in_force_in(const pb::Override& entry, TimeSlot slot);
 bool sets_speeds_in(const pb::Override& entry, RegionId region);
-Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs);
+Result<std::vector<SetSpeed>> speeds_set_by(store::BlobHash override_blob, const BlobSource& blobs);
 
 // For one region of one map, equal keys mean equal speeds.
 uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot slot);
 
-// By the rules of the manifest's feature level. `live` is the seal's speeds, and the rest is as for `forecast`.
+// By the rules of the manifest's feature level. The arguments are as for `forecast`.
 Result<RegionSpeeds> slot_speeds(const map::Map& map, const pb::Manifest& manifest, RegionId region, TimeSlot slot,
-                                 const RegionSpeeds& live, const BlobSource& blobs, Groundwork* known);
+                                 const RegionSpeeds& today, const BlobSource& blobs, Groundwork* known);
 
 }  // namespace kestrel::snapshot

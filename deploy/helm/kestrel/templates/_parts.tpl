@@ -137,6 +137,9 @@ spec:
         {{- with $root.Values.callersKey }}
         - --callers-file=/run/secrets/{{ . }}
         {{- end }}
+        {{- range $root.Values.keepMetrics }}
+        - --keep-metric={{ . }}
+        {{- end }}
         {{- range $root.Values.nodeFlags }}
         - {{ quote . }}
         {{- end }}
