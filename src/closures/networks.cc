@@ -11,7 +11,7 @@ Networks::Searches Networks::searches(Way way) {
   const map::Map& map = roads_.map();
   const map::Reach::Steps steps = roads_.steps(&OpenRoads::open_turns, way);
   const auto is_public = [&map](SegmentId id) { return !map::is_zoned(map, id); };
-  return {.large{map, {.steps = steps, .enough_size = kMainSegments, .is_anchor = is_public}},
+  return {.large{map, {.steps = steps, .enough_size = kMainSegments, .is_anchor = is_public, .heads_for_joined = true}},
           .small{map, {.steps = steps, .is_goal = [this](SegmentId id) { return is_in_small_network(id); }}},
           .town{map, {.steps = steps, .enough_size = map::kOwnNetworkSegments, .is_anchor = is_public}},
           .anyhow{map,

@@ -125,6 +125,36 @@ TEST_F(MetricCacheTest, AnIdlePartGivesItsMemoryBack) {
   EXPECT_EQ(cache.bytes_alive(), 0U);
 }
 
+TEST_F(MetricCacheTest, WhatAPartSharesWithTheOneBeforeCountsOnce) {
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(live));
+  const auto part_with = [&](uint64_t key, const MetricPartPtr& earlier) {
+    return std::make_unique<MetricPart>(MetricPart{.key = key,
+                                                   .border = std::make_shared<const overlay::BorderCosts>(),
+                                                   .bytes = kPartBytes,
+                                                   .earlier = earlier,
+                                                   .bytes_in_common = kPartBytes - 100});
+  };
+  const uint64_t key = snapshot::metric_key(live.snapshot->manifest, kRegion, key_of(0).metric);
+  cache.add(key_of(0), part_with(key, cache.add(key_of(0), part_with(key + 1, nullptr), now)), now);
+  EXPECT_EQ(cache.bytes_alive(), kPartBytes + 100);
+  cache.tidy(shelf, now);
+  EXPECT_EQ(cache.bytes_alive(), kPartBytes);
+}
+
+TEST_F(MetricCacheTest, OnlyNearSlotsAndKeptMetricsMayPassTheBudget) {
+  const MetricId kept{.avoid = {Avoid::kToll}};
+  MetricCache roomy{kPartBytes, 3 * kPartBytes, {kept}};
+  const auto add_to_roomy = [&](const MetricId& metric) {
+    roomy.add({metric, kRegion}, std::make_unique<MetricPart>(MetricPart{.bytes = kPartBytes}), now);
+  };
+  for (int slot = 0; slot < 3; ++slot) add_to_roomy(key_of(slot).metric);
+  EXPECT_EQ(roomy.bytes_alive(), kPartBytes);
+  for (const MetricId& metric : {kept, MetricId{.slot = TimeSlot{0}}}) add_to_roomy(metric);
+  for (int slot = 3; slot < 6; ++slot) add_to_roomy(key_of(slot).metric);
+  EXPECT_EQ(roomy.bytes_alive(), 3 * kPartBytes);
+}
+
 TEST(BorderFloor, NoWayBeatsItAtTopSpeed) {
   for (const map::Map& map : {grid_at(10, 0), grid_at(-70, -54), grid_at(15, 78)}) {
     ASSERT_GT(map.regions().size(), 2U);

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace kestrel::map {
+namespace {
+
+// In degrees. A way that is much longer would cost as much as a large component, and might lead off the node's roads.
+constexpr double kFurthestToHeadFor = 0.2;
+
+double squared_degrees(Coordinate a, Coordinate b) {
+  return (a.lon() - b.lon()) * (a.lon() - b.lon()) + (a.lat() - b.lat()) * (a.lat() - b.lat());
+}
+
+}  // namespace
 
 Reach::Piece Reach::piece_of(SegmentId id) {
   KESTREL_CHECK(!is_joined(id));
@@ -15,6 +25,9 @@ std::vector<SegmentId> Reach::members_of(Piece piece) const {
 
 // Gabow's search for strong components, cut short. Every open segment leads to the one that is being visited.
 void Reach::search(SegmentId start) {
+  const Coordinate place = rule_.heads_for_joined ? map_.junction(map_.segment(start).head) : Coordinate{};
+  const bool is_near = last_joined_ && squared_degrees(place, *last_joined_) < kFurthestToHeadFor * kFurthestToHeadFor;
+  heading_for_ = is_near ? last_joined_ : std::nullopt;
   bool is_joined = enter(start);
   while (!is_joined && !path_.empty()) {
     if (steps_.size() == path_.back().first_step) {
@@ -25,6 +38,7 @@ void Reach::search(SegmentId start) {
     steps_.pop_back();
     is_joined = step_to(next);
   }
+  if (is_joined && rule_.heads_for_joined) last_joined_ = place;
   for (const SegmentId id : open_) states_[id] = kJoined;
   path_.clear();
   steps_.clear();
@@ -45,9 +59,14 @@ bool Reach::enter(SegmentId id) {
   rule_.steps(id, steps_);
   const std::span<SegmentId> steps = std::span{steps_}.subspan(first_step);
   if (std::ranges::any_of(steps, [&](SegmentId next) { return states_[next] == kJoined; })) return true;
-  // Steps are taken from the back. Those that close a circle come first, and then those that stay close by.
-  std::ranges::sort(steps, std::greater{}, [&](SegmentId next) {
-    return states_[next] != kUnseen ? 0 : std::max(next.value, open_[0].value) - std::min(next.value, open_[0].value);
+  // Steps are taken from the back. Those that close a circle come first, and then those that stay close by, or
+  // come closest to where the search is heading.
+  std::ranges::sort(steps, std::greater{}, [&](SegmentId next) -> double {
+    if (states_[next] != kUnseen) return -1;
+    if (!heading_for_) return std::max(next.value, open_[0].value) - std::min(next.value, open_[0].value);
+    const Segment& segment = map_.segment(next);
+    return squared_degrees(map_.junction(segment.tail), *heading_for_) +
+           squared_degrees(map_.junction(segment.head), *heading_for_);
   });
   return false;
 }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "map/map.h"
@@ -43,6 +44,9 @@ class Reach {
     std::function<bool(SegmentId)> is_goal = [](SegmentId) { return false; };
     // If given, a component is large enough only with a member that this accepts.
     std::function<bool(SegmentId)> is_anchor;
+    // Whether a search heads for the last segment that was found to be joined, if that is near. It changes no answer.
+    // Many questions along a road then cost a few steps each, where each would else look for a component of its own.
+    bool heads_for_joined = false;
   };
   // A strong component. Sizes count no copies.
   struct Piece {
@@ -97,6 +101,9 @@ class Reach {
   std::deque<Piece> pieces_;
   std::deque<SegmentId> members_;
 
+  std::optional<Coordinate> last_joined_;
+  // Of the search that is under way.
+  std::optional<Coordinate> heading_for_;
   std::vector<Visit> path_;
   std::vector<SegmentId> steps_;
   std::vector<SegmentId> open_;

@@ -387,6 +387,9 @@ class MetricKeeper::Workshop {
     lane.reserved_bytes = 0;
     Waiting& waiting = waiting_.at(version);
     if (waiting.turn.first != Need::kBackground) note_work_since(start);
+    spdlog::debug("region {} of metric {} took {} ms, {} ms after it was asked for with need {}; all have {} MB",
+                  std::get<Key>(version).region, std::get<Key>(version).metric.name(), to_ms(scope_.now() - start),
+                  to_ms(start - waiting.turn.second), static_cast<int>(waiting.turn.first), cache_.bytes_alive() >> 20);
     if (part && !*part) {
       put_back(waiting);
     } else {

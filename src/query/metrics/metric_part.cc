@@ -5,6 +5,7 @@
 #include "map/paging/impatience.h"
 #include "query/metrics/metric_blobs.h"
 #include "snapshot/barrier_format.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "snapshot/weights/metric_recipe.h"
 #include "snapshot/weights/slot_speeds.h"
 
@@ -109,6 +110,10 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const Metric
   if (has_same_speeds && !is_as_earlier) find_speeds();
   if (!speeds) return error_of(speeds);
   std::shared_ptr<const overlay::RegionCosts> costs = order.metric.slot ? earlier : live;
+  // Most cells change from one forecast to the next. Sharing the rest would leave the heap twice as large for good.
+  const uint64_t basis_key = basis_key_of(staged, order.metric, region);
+  if (earlier && order.metric.slot && order.earlier->basis_key != basis_key && snapshot::forecast_of(recipe.manifest, region))
+    costs = nullptr;
   if (!costs && order.to_overwrite && order.to_overwrite->layout().map().id() == recipe.map.id())
     costs = std::move(order.to_overwrite);
   order.to_overwrite = nullptr;
@@ -119,7 +124,7 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const Metric
                                                : is_as_earlier ? *order.earlier->border
                                                                : overlay::border_costs(*costs),
                                                layout->barriers());
-  part->basis_key = basis_key_of(staged, order.metric, region);
+  part->basis_key = basis_key;
   part->speeds_key = speeds_key;
   part->costs = costs;
   part->plan = plan;

@@ -339,7 +339,7 @@ void Publisher::name_forecasts(Snapshot& snapshot) const {
   const Result<Calendar::Now> now = calendar_.now();
   // It is read second, so that a pause in between can only make a forecast count as older.
   const Instant instant = scope_.now();
-  if (level_of(manifest) < kClusterTimeLevel || (map && map->segments().size() < kLeastSegmentsForForecasts) ||
+  if (level_of(manifest) < kClusterTimeLevel || !map || map->segments().size() < kLeastSegmentsForForecasts ||
       blobs_lost_ || !now || !calendar_.check_agreed()) {
     return manifest.clear_forecasts();
   }
@@ -348,7 +348,7 @@ void Publisher::name_forecasts(Snapshot& snapshot) const {
     if (const std::optional<Instant> then = snapshot.freshness[region].complete_as_of)
       complete[region.value] = now->moment.stamp - std::chrono::ceil<std::chrono::milliseconds>(instant - *then);
   }
-  advance_forecasts(manifest, now->moment.stamp, complete);
+  advance_forecasts(*map, manifest, now->moment.stamp, complete);
 }
 
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {

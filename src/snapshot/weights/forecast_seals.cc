@@ -16,10 +16,10 @@ constexpr Duration kLeastCalendarStep = 5s;
 
 Stamp taken_at(const pb::Forecast& forecast) { return stamp_from_ms(forecast.taken_stamp_ms()); }
 
-// The multiples of the golden ratio spread any run of regions evenly over the period.
-int64_t turn_at(Stamp time, RegionId region) {
+// Regions take their turns in order, and each has a share of the period that goes with its size.
+int64_t turn_at(Stamp time, const map::Map& map, RegionId region) {
   constexpr int64_t kPeriodMs = to_ms(kForecastPeriod);
-  return (to_ms(time) + region.value * (kPeriodMs * 618 / 1000) % kPeriodMs) / kPeriodMs;
+  return (to_ms(time) - kPeriodMs * map.region(region).segments.first.value / map.segments().size()) / kPeriodMs;
 }
 
 pb::Seal cut_to_slots(pb::Seal seal, const std::set<store::BlobHash>& that_set_speeds) {
@@ -66,7 +66,7 @@ const pb::Seal& seal_for_slots(const pb::Manifest& manifest, RegionId region) {
   return forecast != nullptr ? forecast->seal() : manifest.seals(static_cast<int>(region.value));
 }
 
-void advance_forecasts(pb::Manifest& manifest, Stamp now, std::span<const std::optional<Stamp>> complete) {
+void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now, std::span<const std::optional<Stamp>> complete) {
   std::set<store::BlobHash> that_set_speeds;
   for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
     if (entry->about().action() != kVendorAction) that_set_speeds.insert(entry->blob());
@@ -89,7 +89,7 @@ void advance_forecasts(pb::Manifest& manifest, Stamp now, std::span<const std::o
       if (complete[index]) take(*own.mutable_current());
       continue;
     }
-    if (complete[index] && !own.has_next() && turn_at(now, region) != turn_at(taken_at(own.current()), region))
+    if (complete[index] && !own.has_next() && turn_at(now, map, region) != turn_at(taken_at(own.current()), map, region))
       take(*own.mutable_next());
     // The seal cannot be complete beyond the present.
     own.set_lag_ms(std::max<int64_t>(to_ms(now) - own.current().complete_stamp_ms(), 0));
