@@ -1,45 +1,67 @@
 #include "closures/least_costs.h"
 
 #include <algorithm>
-#include <queue>
 
 namespace kestrel::closures {
 
-// Lists all that is unseen ahead, and then runs Dijkstra's search backwards from what is known.
-void LeastCosts::search(SegmentId start) {
-  struct Link {
-    SegmentId to;
-    SegmentId from;
-    uint64_t cost = 0;
-  };
-  using Label = std::pair<uint64_t, SegmentId>;
-  std::priority_queue<Label, std::vector<Label>, std::greater<>> queue;
-  std::vector<Link> links;
+// Dijkstra's search, up to three times the start's own cost, so that most of its neighbours get theirs too. It must
+// stop somewhere, as an avoided motorway leads to all the others on the map. But once most of the work has been in vain,
+// it lists all that is ahead, and so no segment is looked at again.
+LeastCosts::Ahead LeastCosts::look_ahead(SegmentId start) {
+  constexpr size_t kLeastInVain = 100'000;
+  const bool may_stop = reached_ < 8 * settled_ + kLeastInVain;
+  Ahead ahead{{start}};
+  uint64_t best = kNone;
   std::vector<Step> steps;
-  entries_[start].cost = kNone;
-  for (std::vector open{start}; !open.empty();) {
-    const SegmentId from = open.back();
-    open.pop_back();
+  Queue open;
+  open.emplace(entries_[start].from_start = 0, start);
+  while (!open.empty() && !(may_stop && open.top().first / 3 > best)) {
+    const auto [so_far, from] = open.top();
+    open.pop();
+    if (so_far != entries_[from].from_start) continue;
     steps.clear();
     steps_(from, steps);
     for (const auto [to, cost] : steps) {
-      if (to.valid() && entries_[to].cost == kUnseen) {
-        entries_[to].cost = kNone;
-        open.push_back(to);
-      }
       const uint64_t rest = to.valid() ? entries_[to].cost : 0;
-      rest == kNone ? links.push_back({to, from, cost}) : queue.emplace(rest + cost, from);
+      if (rest == kNone) continue;
+      if (rest != kUnseen) {
+        ahead.ends.emplace(cost + rest, from);
+        best = std::min(best, so_far + cost + rest);
+        continue;
+      }
+      ahead.links.push_back({to, from, cost});
+      uint64_t& known = entries_[to].from_start;
+      if (known == kNone) ahead.reached.push_back(to);
+      if (so_far + cost < known) open.emplace(known = so_far + cost, to);
     }
   }
+  if (!open.empty()) ahead.horizon = open.top().first;
+  return ahead;
+}
+
+// Runs Dijkstra's search backwards from what is known. A cost is exact if no way beyond the horizon can be cheaper.
+void LeastCosts::search(SegmentId start) {
+  auto [reached, links, queue, horizon] = look_ahead(start);
   std::ranges::sort(links, {}, &Link::to);
   while (!queue.empty()) {
     const auto [cost, id] = queue.top();
     queue.pop();
-    if (entries_[id].cost != kNone) continue;
+    if (entries_[id].cost != kUnseen) continue;
     entries_[id].cost = cost;
     for (const Link& link : std::ranges::equal_range(links, id, {}, &Link::to)) {
-      if (entries_[link.from].cost == kNone) queue.emplace(cost + link.cost, link.from);
+      if (entries_[link.from].cost == kUnseen) queue.emplace(cost + link.cost, link.from);
     }
+  }
+  reached_ += reached.size();
+  for (const SegmentId id : reached) {
+    Entry& entry = entries_[id];
+    if (horizon == kNone) {
+      if (entry.cost == kUnseen) entry.cost = kNone;
+    } else if (entry.cost != kUnseen && entry.from_start + entry.cost > horizon) {
+      entry.cost = kUnseen;
+    }
+    entry.from_start = kNone;
+    settled_ += entry.cost != kUnseen ? 1 : 0;
   }
 }
 

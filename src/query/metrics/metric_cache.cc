@@ -204,6 +204,11 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
   return has_room ? Room::kNow : Room::kOnceCallsHaveEnded;
 }
 
+bool MetricCache::is_worth_room(const Key& key, Instant now) const {
+  const auto entry = entries_.find(key);
+  return kept_.contains(key.metric) || (entry != entries_.end() && entry->second.usage->is_steady(now));
+}
+
 bool MetricCache::drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now) {
   std::set<MetricPartPtr> doubles;
   std::set<Key> keys;

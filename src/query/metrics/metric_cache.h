@@ -48,6 +48,9 @@ class MetricCache {
   // go to `salvage`.
   Room make_room(uint64_t bytes, const Key& spared, Instant now,
                  std::shared_ptr<const overlay::RegionCosts>* salvage = nullptr);
+  // Whether others may be dropped to renew a part before any call asks. If each that is seldom used could displace
+  // another, they would all be made again and again.
+  bool is_worth_room(const Key& key, Instant now) const;
   // For a call that finds no room. Drops the parts for other snapshots that `wanted` has, and those that others have
   // beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
   bool drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now);

@@ -14,13 +14,12 @@ namespace {
 // What MidTrip keeps: a slot, a duration, a distance, a range and the index of a metric.
 constexpr size_t kBytesOfPair = sizeof(TimeSlot) + 5 * sizeof(int32_t);
 
-// Dispatch asks for a fixed time ahead, so its departures move through the slots with the clock. Returns whether the
-// same call would need the following slot in two minutes.
-bool is_near_end(TimeSlot slot, const v1::MatrixRequest& request, const Result<v1::MatrixResponse>& reply) {
-  return reply && request.targets_size() == 1 && !reply->durations_ms().empty() &&
-         slot_after(request, std::ranges::max(reply->durations_ms()) / 2 + to_ms(2min)) > slot;
+// Dispatch asks for a fixed time ahead, so its departures move through the slots with the clock. Its pickups begin to
+// need the following slot some minutes before that starts.
+bool is_near_end(TimeSlot slot, const v1::MatrixRequest& request) {
+  return request.targets_size() == 1 && slot_after(request, 0) == slot && slot_after(request, to_ms(12min)) > slot;
 }
-bool is_near_end(TimeSlot /*slot*/, const auto& /*request*/, const auto& /*reply*/) { return false; }
+bool is_near_end(TimeSlot /*slot*/, const auto& /*request*/) { return false; }
 
 // A job names only its profile.
 void complete_name(std::string& name, MetricId metric) {
@@ -67,7 +66,7 @@ void MetricCall<In, Out>::accept(auto& job) {
   if (!view_->need(job.regions_used())) return;
   MetricId metric = view_->metric();
   complete_names(reply, metric);
-  if (metric.slot && is_near_end(*metric.slot, request_, reply)) view_->note_end_is_near();
+  if (metric.slot && is_near_end(*metric.slot, request_)) view_->note_end_is_near();
   if (!metric.slot) {
     answer_ = std::move(reply);
   } else if (metric.slot = slots_.accept(request_, *metric.slot, std::move(reply)); metric.slot) {

@@ -77,6 +77,7 @@ class MetricKeeper::Workshop {
         cache_(options.budget_bytes, options.most_bytes, options.kept),
         all_(options.threads),
         few_((options.threads + 3) / 4),
+        background_((options.threads + 3) / 4),
         for_views_((options.threads + 3) / 4),
         lanes_(std::min(options.threads, kMostLanes)),
         thread_("metrics", options.credentials),
@@ -85,7 +86,7 @@ class MetricKeeper::Workshop {
     scope_.every(kTidyingPeriod, [this] {
       tidy();
       for (Lane& lane : lanes_) {
-        if (!lane.is_busy && scope_.now() - lane.surveyed_at > kSurveysKeptFor) lane.surveys = nullptr;
+        if (!lane.is_busy() && scope_.now() - lane.surveyed_at > kSurveysKeptFor) lane.surveys = nullptr;
       }
     });
   }
@@ -140,10 +141,13 @@ class MetricKeeper::Workshop {
   using Version = std::tuple<Key, uint64_t, bool>;
   // A thread that makes one part at a time, with the help of an arena's.
   struct Lane {
+    bool is_busy() const { return arena != nullptr; }
+
     net::LoopThread thread{"customizer"};
     std::shared_ptr<closures::Surveys> surveys;
     Instant surveyed_at;
-    bool is_busy = false;
+    // Null while it is idle.
+    YieldingArena* arena = nullptr;
     // What its part is likely to take.
     uint64_t reserved_bytes = 0;
   };
@@ -292,6 +296,8 @@ class MetricKeeper::Workshop {
                               std::shared_ptr<const overlay::RegionCosts>& salvage) {
     uint64_t bytes = cache_.order_for(waiting.live, key).likely_bytes();
     const Instant now = scope_.now();
+    if (!waiting.is_for_call && !cache_.is_worth_room(key, now) && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric))
+      return MetricCache::Room::kNone;
     if (is_making_parts()) {
       for (const Lane& lane : lanes_) bytes += lane.reserved_bytes;
       // Nothing is dropped for a guess, as the parts that are being made may well take less.
@@ -313,10 +319,11 @@ class MetricKeeper::Workshop {
     for (const auto& [version, waiting] : waiting_) {
       if (waiting.is_being_made) being_made.insert(std::get<Key>(version));
     }
+    const bool is_background_busy = std::ranges::count(lanes_, &background_, &Lane::arena) > 0;
     const bool others_go_first = scope_.now() < lacked_roads_at_ + kOthersGoFirstFor;
     const auto is_held_up = [&](const auto& one) {
       return being_made.contains(std::get<Key>(one.first)) ||
-             (one.second.turn.first == Need::kBackground && !being_made.empty());
+             (one.second.turn.first == Need::kBackground && is_background_busy);
     };
     const auto next = std::ranges::min_element(waiting_, {}, [&](const auto& one) {
       return std::tuple{is_held_up(one), others_go_first && one.second.lacked_roads, one.second.turn,
@@ -345,9 +352,10 @@ class MetricKeeper::Workshop {
       PartOrder order = cache_.order_for(next->second.live, std::get<Key>(version));
       order.to_overwrite = std::move(salvage);
       order.surveys = surveys_of(*lane, order.live->costs.map());
-      lane->is_busy = next->second.is_being_made = true;
+      next->second.is_being_made = true;
+      lane->arena = &arena_for(version, next->second);
       lane->reserved_bytes = order.likely_bytes();
-      scope_.spawn(make(*lane, version, arena_for(version, next->second), std::move(order)));
+      scope_.spawn(make(*lane, version, std::move(order)));
     }
   }
 
@@ -361,7 +369,7 @@ class MetricKeeper::Workshop {
   }
 
   YieldingArena& arena_for(const Version& version, const Waiting& waiting) {
-    if (waiting.turn.first == Need::kBackground) return few_;
+    if (waiting.turn.first == Need::kBackground) return background_;
     const bool is_rested = scope_.now() + kRestsForAHaste * kLongestHaste > rested_at_;
     return is_rested || kept_.contains(std::get<Key>(version).metric) ? all_ : few_;
   }
@@ -374,20 +382,19 @@ class MetricKeeper::Workshop {
                           end + 2 * kRestsForAHaste * kLongestHaste);
   }
 
-  net::Task<> make(Lane& lane, Version version, YieldingArena& arena, PartOrder order) {
+  net::Task<> make(Lane& lane, Version version, PartOrder order) {
     const Instant start = scope_.now();
     const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
-    lane.thread.loop().post([this, outcome, &arena, order = std::move(order)]() mutable {
+    lane.thread.loop().post([this, outcome, &arena = *lane.arena, order = std::move(order)]() mutable {
       scope_.post(
           [outcome, part = customize_in(arena, std::move(order))]() mutable { outcome.set(std::move(part)); });
     });
     Result<std::unique_ptr<MetricPart>> part = co_await outcome;
     if (!part || !*part || lane.surveys->are_large()) lane.surveys = nullptr;
-    lane.is_busy = false;
+    if (std::exchange(lane.arena, nullptr) != &background_) note_work_since(start);
     lane.reserved_bytes = 0;
     Waiting& waiting = waiting_.at(version);
-    if (waiting.turn.first != Need::kBackground) note_work_since(start);
-    spdlog::debug("region {} of metric {} took {} ms, {} ms after it was asked for with need {}; all have {} MB",
+    spdlog::info("region {} of metric {} took {} ms, {} ms after it was asked for with need {}; all have {} MB",
                   std::get<Key>(version).region, std::get<Key>(version).metric.name(), to_ms(scope_.now() - start),
                   to_ms(start - waiting.turn.second), static_cast<int>(waiting.turn.first), cache_.bytes_alive() >> 20);
     if (part && !*part) {
@@ -515,6 +522,7 @@ class MetricKeeper::Workshop {
   Instant worked_until_;
   YieldingArena all_;
   YieldingArena few_;
+  YieldingArena background_;
   YieldingArena for_views_;
   std::deque<Lane> lanes_;
   net::LoopThread thread_;
