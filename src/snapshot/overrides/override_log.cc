@@ -121,6 +121,7 @@ bool says_the_same(pb::Manifest one, pb::Manifest other) {
   for (pb::Manifest* manifest : {&one, &other}) {
     manifest->clear_id();
     manifest->clear_rest_ms();
+    manifest->clear_forecasts();
     manifest->mutable_provenance()->clear_drawn_unix_ms();
     manifest->mutable_timeline()->clear_noted_stamp_ms();
     manifest->mutable_timeline()->clear_senders_lead_ms();
