@@ -25,6 +25,43 @@ TEST(Surveys, ThatRegionsAndMetricsShareGiveThePlansThatEachGetsAlone) {
   }
 }
 
+TEST(LeastCosts, AreThoseOfBellmanAndFordAndLookOnlyNearTheQuestion) {
+  using closures::LeastCosts;
+  const map::Map map = make_map(grid_network(12, 12));
+  const uint32_t count = map.segments().size();
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Random random{seed};
+    // A chain with steps back and forth, of which some are free, and with goals here and there.
+    std::vector<std::vector<LeastCosts::Step>> steps(count);
+    for (uint32_t from = 0; from < count; ++from) {
+      for (uint64_t left = random.below(4) + seed % 2; left > 0; --left)
+        steps[from].push_back({SegmentId((from + count - 2 + random.below(9)) % count), random.below(20)});
+      if (random.chance(seed % 4 < 2 ? 0.2 : 0.01)) steps[from].push_back({{}, random.below(100)});
+    }
+    std::vector<uint64_t> expected(count, LeastCosts::kNone);
+    for (uint32_t round = 0; round < count; ++round) {
+      for (uint32_t from = 0; from < count; ++from) {
+        for (const auto [to, cost] : steps[from]) {
+          const uint64_t rest = to.valid() ? expected[to.value] : 0;
+          if (rest != LeastCosts::kNone) expected[from] = std::min(expected[from], rest + cost);
+        }
+      }
+    }
+    uint32_t looks = 0;
+    LeastCosts costs{map, [&](SegmentId id, std::vector<LeastCosts::Step>& own) {
+                       own = steps[id.value];
+                       ++looks;
+                     }};
+    for (uint32_t question = 0; question < count; ++question) {
+      const SegmentId id(random.below(count));
+      ASSERT_EQ(costs.of(id), expected[id.value]) << seed;
+      if (question == 0 && seed % 4 == 1) {
+        EXPECT_LT(looks, count / 2) << seed;
+      }
+    }
+  }
+}
+
 TEST(Surveys, OfAMapInPartsAwaitEveryRoadThatTheyRead) {
   map::RoadNetwork network = grid_network(10, 3000, 300);
   network.schedules = {"+00:00-24:00", map::TimedRule::kNoWayRound};

@@ -207,7 +207,7 @@ TEST_F(Forecasts, ASlotHasRecentTrafficTheNewestOverridesAndAnHonestAge) {
       for (const RegionId region : map.regions()) {
         const Truth* const origin = history.origin_of(slot.speeds, region);
         ASSERT_NE(origin, nullptr) << "round " << round << ", region " << region.value;
-        EXPECT_LE(history.now_ms() - origin->committed_ms, 50'000);
+        EXPECT_LE(history.now_ms() - origin->committed_ms, 65'000);
         EXPECT_EQ(origin->imports, history.newest(region).imports);
         lagged += origin != &history.newest(region) ? 1 : 0;
 
@@ -245,8 +245,8 @@ TEST_F(Forecasts, InCalmEachIsAnnouncedAndServesForAWholePeriod) {
         EXPECT_EQ(key_in(history.manifest(), region), key_in(with_next_forecasts(before).value(), region));
       }
     }
-    EXPECT_LE(changes, 20 * map.regions().size());
-    EXPECT_GE(changes, 19 * map.regions().size());
+    EXPECT_LE(changes, 14 * map.regions().size());
+    EXPECT_GE(changes, 12 * map.regions().size());
   }
 }
 

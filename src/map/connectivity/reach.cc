@@ -6,10 +6,12 @@ namespace kestrel::map {
 namespace {
 
 // In degrees. A way that is much longer would cost as much as a large component, and might lead off the node's roads.
-constexpr double kFurthestToHeadFor = 0.2;
+constexpr double kFurthestToHeadFor = 0.5;
+constexpr double kCloseTogether = 0.03;
 
 double squared_degrees(Coordinate a, Coordinate b) {
-  return (a.lon() - b.lon()) * (a.lon() - b.lon()) + (a.lat() - b.lat()) * (a.lat() - b.lat());
+  const double x = static_cast<double>(a.x) - b.x, y = static_cast<double>(a.y) - b.y;
+  return (x * x + y * y) * (1 / (kUnitsPerDegree * kUnitsPerDegree));
 }
 
 }  // namespace
@@ -26,8 +28,12 @@ std::vector<SegmentId> Reach::members_of(Piece piece) const {
 // Gabow's search for strong components, cut short. Every open segment leads to the one that is being visited.
 void Reach::search(SegmentId start) {
   const Coordinate place = rule_.heads_for_joined ? map_.junction(map_.segment(start).head) : Coordinate{};
-  const bool is_near = last_joined_ && squared_degrees(place, *last_joined_) < kFurthestToHeadFor * kFurthestToHeadFor;
-  heading_for_ = is_near ? last_joined_ : std::nullopt;
+  const auto distance_to = std::bind_front(squared_degrees, place);
+  const auto nearest = std::ranges::min_element(joined_places_, {}, distance_to);
+  const auto is_within = [&](double degrees) {
+    return nearest != joined_places_.end() && distance_to(*nearest) < degrees * degrees;
+  };
+  heading_for_ = is_within(kFurthestToHeadFor) ? std::optional{*nearest} : std::nullopt;
   bool is_joined = enter(start);
   while (!is_joined && !path_.empty()) {
     if (steps_.size() == path_.back().first_step) {
@@ -38,7 +44,7 @@ void Reach::search(SegmentId start) {
     steps_.pop_back();
     is_joined = step_to(next);
   }
-  if (is_joined && rule_.heads_for_joined) last_joined_ = place;
+  if (is_joined && rule_.heads_for_joined) (is_within(kCloseTogether) ? *nearest : joined_places_.emplace_back()) = place;
   for (const SegmentId id : open_) states_[id] = kJoined;
   path_.clear();
   steps_.clear();

@@ -44,7 +44,7 @@ class Reach {
     std::function<bool(SegmentId)> is_goal = [](SegmentId) { return false; };
     // If given, a component is large enough only with a member that this accepts.
     std::function<bool(SegmentId)> is_anchor;
-    // Whether a search heads for the last segment that was found to be joined, if that is near. It changes no answer.
+    // Whether a search heads for the nearest place that is known to be joined, if any is near. It changes no answer.
     // Many questions along a road then cost a few steps each, where each would else look for a component of its own.
     bool heads_for_joined = false;
   };
@@ -101,7 +101,8 @@ class Reach {
   std::deque<Piece> pieces_;
   std::deque<SegmentId> members_;
 
-  std::optional<Coordinate> last_joined_;
+  // Where searches started that were joined. Of those that lie close together, only the latest.
+  std::vector<Coordinate> joined_places_;
   // Of the search that is under way.
   std::optional<Coordinate> heading_for_;
   std::vector<Visit> path_;

@@ -30,8 +30,10 @@ constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
 constexpr Duration kLongestHoldUp = 1s;
 constexpr Duration kLongestHoldUpForKept = 3s;
-// For parts that no switch waits for. Each snapshot asks for them again.
+// For kept metrics, and for parts that no switch waits for.
 constexpr Duration kBackgroundPatience = 20s;
+// From when the next is staged. Its parts make room as they go.
+constexpr Duration kLastSnapshotLeavesWithin = 4s;
 // After a part has had to wait for roads, those that have not go first for so long.
 constexpr Duration kOthersGoFirstFor = 2s;
 // For replicas that have yet to stage a snapshot.
@@ -85,6 +87,7 @@ class MetricKeeper::Workshop {
         scope_(thread_.loop()) {
     scope_.every(kTidyingPeriod, [this] {
       tidy();
+      make_ahead();
       for (Lane& lane : lanes_) {
         if (!lane.is_busy() && scope_.now() - lane.surveyed_at > kSurveysKeptFor) lane.surveys = nullptr;
       }
@@ -296,7 +299,9 @@ class MetricKeeper::Workshop {
                               std::shared_ptr<const overlay::RegionCosts>& salvage) {
     uint64_t bytes = cache_.order_for(waiting.live, key).likely_bytes();
     const Instant now = scope_.now();
-    if (!waiting.is_for_call && !cache_.is_worth_room(key, now) && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric))
+    const bool can_wait = waiting.turn.first == Need::kBackground && now < ahead_since_ + kLastSnapshotLeavesWithin;
+    const bool may_displace = waiting.is_for_call || (cache_.is_worth_room(key, now) && !can_wait);
+    if (!may_displace && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric))
       return MetricCache::Room::kNone;
     if (is_making_parts()) {
       for (const Lane& lane : lanes_) bytes += lane.reserved_bytes;
@@ -394,9 +399,6 @@ class MetricKeeper::Workshop {
     if (std::exchange(lane.arena, nullptr) != &background_) note_work_since(start);
     lane.reserved_bytes = 0;
     Waiting& waiting = waiting_.at(version);
-    spdlog::info("region {} of metric {} took {} ms, {} ms after it was asked for with need {}; all have {} MB",
-                  std::get<Key>(version).region, std::get<Key>(version).metric.name(), to_ms(scope_.now() - start),
-                  to_ms(start - waiting.turn.second), static_cast<int>(waiting.turn.first), cache_.bytes_alive() >> 20);
     if (part && !*part) {
       put_back(waiting);
     } else {
@@ -441,6 +443,7 @@ class MetricKeeper::Workshop {
       ahead_ = nullptr;
     } else if (!ahead_ || ahead_->id() != newest->id() || ahead_->regions() != newest->regions()) {
       ahead_ = with_next_forecasts(*newest);
+      ahead_since_ = scope_.now();
     }
     cache_.tidy(shelf_, scope_.now(), ahead_);
   }
@@ -469,10 +472,6 @@ class MetricKeeper::Workshop {
       const Duration patience = kept_.contains(metric) ? kBackgroundPatience : kRenewalPatience;
       start({newest, metric, regions, scope_.now() + patience, Need::kRenewal},
             [renewal](const Result<StagedPtr>& view) { renewal.set(view.map([](const StagedPtr&) {})); });
-      if (metric.slot) make_in_background(ahead_, metric, regions);
-    }
-    for (const auto& [metric, regions] : cache_.soon_in_demand(scope_.now())) {
-      for (const StagedPtr& live : {newest, ahead_}) make_in_background(live, metric, regions);
     }
     for (const auto& [metric, renewal] : renewals) {
       const Result<> renewed = co_await renewal;
@@ -489,6 +488,17 @@ class MetricKeeper::Workshop {
     const std::string problem = renewed ? "" : renewed.error().message;
     if (std::exchange(problems_of_kept_[metric], problem) != problem && !renewed)
       spdlog::warn("metric {} cannot be kept, so its calls may fail: {}", metric.name(), problem);
+  }
+
+  // It is called again and again, as the room that it needs comes free only once the last snapshot has left service.
+  void make_ahead() {
+    if (cache_.bytes_alive() == 0) return;
+    for (const auto& [metric, regions] : cache_.in_demand(scope_.now())) {
+      if (metric.slot) make_in_background(ahead_, metric, regions);
+    }
+    for (const auto& [metric, regions] : cache_.soon_in_demand(scope_.now())) {
+      for (const StagedPtr& live : {shelf_.newest(), ahead_}) make_in_background(live, metric, regions);
+    }
   }
 
   // Each region is a wish of its own, so that one which finds no room does not end the others.
@@ -508,6 +518,7 @@ class MetricKeeper::Workshop {
   MetricCache cache_;
   // See with_next_forecasts.
   StagedPtr ahead_;
+  Instant ahead_since_;
   net::SharedFetches<Version, Result<MetricPartPtr>> under_way_;
   std::map<Version, Waiting> waiting_;
   // At the last renewal.

@@ -128,8 +128,9 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const Metric
   part->speeds_key = speeds_key;
   part->costs = costs;
   part->plan = plan;
-  part->groundwork = groundwork;
-  part->bytes += groundwork.bytes();
+  // Without a week it takes next to no time to make again.
+  if (!snapshot::forecast_blobs(recipe.manifest, region).empty()) part->groundwork = groundwork;
+  part->bytes += part->groundwork.bytes();
   part->layout = layout;
   part->bytes_of_costs = costs->bytes_beyond(*live);
   part->bytes += part->bytes_of_costs + layout->bytes() - std::min(layout->bytes(), live->layout().bytes());

@@ -11,8 +11,8 @@ inline store::Coverage orders_covered(const pb::Manifest& manifest) {
   return store::Coverage{manifest.overrides().coverage()};
 }
 
-// Whether they differ at most in their ids and rests, in how far they have looked for orders, and in the seals that
-// they await.
+// Whether they differ at most in their ids, rests and forecasts, in how far they have looked for orders, and in the
+// seals that they await.
 bool says_the_same(pb::Manifest one, pb::Manifest other);
 
 struct OrdersRead {

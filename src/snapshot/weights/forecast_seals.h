@@ -20,11 +20,11 @@
 namespace kestrel::snapshot {
 
 // A region gets a new forecast once in each period. Regions take turns, so that few slots are in memory twice.
-constexpr Duration kForecastPeriod = 30s;
+constexpr Duration kForecastPeriod = 45s;
 // For so long a forecast is named as the next, before answers go by it.
 constexpr Duration kForecastNotice = 8s;
 // Snapshots that follow each other within the longest period never reach this.
-constexpr Duration kMostForecastLag = 50s;
+constexpr Duration kMostForecastLag = 65s;
 static_assert(kForecastPeriod + timers::kMaxSnapshotPeriod < kMostForecastLag);
 // A probe is in the nearest slot in time, even if its owner is lost and the period is the longest.
 static_assert(timers::kLostOwnersProbesInSnapshotWithin + kMostForecastLag + 2 * timers::kMaxSnapshotPeriod +
