@@ -5,8 +5,8 @@
 namespace kestrel::closures {
 
 // Dijkstra's search, up to three times the start's own cost, so that most of its neighbours get theirs too. It must
-// stop somewhere, as an avoided motorway leads to all the others on the map. But once most of the work has been in vain,
-// it lists all that is ahead, and so no segment is looked at again.
+// stop somewhere, as an avoided motorway leads to all the others on the map. But once most of the work has been in
+// vain, it lists all that is ahead, and so no segment is looked at again.
 LeastCosts::Ahead LeastCosts::look_ahead(SegmentId start) {
   constexpr size_t kLeastInVain = 100'000;
   const bool may_stop = reached_ < 8 * settled_ + kLeastInVain;

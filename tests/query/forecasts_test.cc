@@ -143,15 +143,16 @@ class History {
   Truth seal(RegionId id, bool imports) {
     Region& region = regions_[id];
     const IdRange<SegmentId> own = map_.region(id).segments;
-    Truth truth = region.past.empty() ? Truth{.measured_kmh = std::vector<int64_t>(own.size(), 20)} : region.past.back();
+    Truth truth =
+        region.past.empty() ? Truth{.measured_kmh = std::vector<int64_t>(own.size(), 20)} : region.past.back();
     truth.complete_ms = now_ms_ - static_cast<int64_t>(random_.below(900));
     if (region.past.empty() || random_.chance(0.5)) truth.heard_ms = truth.complete_ms - 2000;
     for (int change = 0; change < 20; ++change) truth.measured_kmh[random_.below(own.size())] = 5 + random_.below(25);
     truth.limits = {limits_.lower_bound(own.first.value), limits_.lower_bound(own.last.value)};
     RegionSpeeds speeds{.waits = std::vector<map::Wait>(own.size())};
     for (const SegmentId segment : own) {
-      const int64_t kmh =
-          truth.limits.contains(segment.value) ? truth.limits[segment.value] : truth.measured_kmh[own.index_of(segment)];
+      const int64_t kmh = truth.limits.contains(segment.value) ? truth.limits[segment.value]
+                                                               : truth.measured_kmh[own.index_of(segment)];
       speeds.speeds.push_back(kmh == kClosed ? map::Speed::closed() : map::Speed::from_kmh(kmh));
     }
     put(region.speeds.move_to(map_, id, std::move(speeds)));

@@ -44,7 +44,8 @@ void Reach::search(SegmentId start) {
     steps_.pop_back();
     is_joined = step_to(next);
   }
-  if (is_joined && rule_.heads_for_joined) (is_within(kCloseTogether) ? *nearest : joined_places_.emplace_back()) = place;
+  if (is_joined && rule_.heads_for_joined)
+    (is_within(kCloseTogether) ? *nearest : joined_places_.emplace_back()) = place;
   for (const SegmentId id : open_) states_[id] = kJoined;
   path_.clear();
   steps_.clear();

@@ -288,7 +288,8 @@ class MetricKeeper::Workshop {
   void enqueue(const Wish& wish, const Version& version) {
     std::set<MetricId> metrics{wish.metric};
     for (const auto& [other, waiting] : waiting_) {
-      if (!waiting.is_being_made && waiting.turn.first != Need::kBackground) metrics.insert(std::get<Key>(other).metric);
+      if (!waiting.is_being_made && waiting.turn.first != Need::kBackground)
+        metrics.insert(std::get<Key>(other).metric);
     }
     if (metrics.size() > kMostWaitingMetrics && need_of(wish) == Need::kOtherCall) return finish(version, too_busy());
     waiting_[version] = {wish.live, {need_of(wish), wish.made}, {}};
@@ -301,8 +302,7 @@ class MetricKeeper::Workshop {
     const Instant now = scope_.now();
     const bool can_wait = waiting.turn.first == Need::kBackground && now < ahead_since_ + kLastSnapshotLeavesWithin;
     const bool may_displace = waiting.is_for_call || (cache_.is_worth_room(key, now) && !can_wait);
-    if (!may_displace && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric))
-      return MetricCache::Room::kNone;
+    if (!may_displace && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric)) return MetricCache::Room::kNone;
     if (is_making_parts()) {
       for (const Lane& lane : lanes_) bytes += lane.reserved_bytes;
       // Nothing is dropped for a guess, as the parts that are being made may well take less.
@@ -391,8 +391,7 @@ class MetricKeeper::Workshop {
     const Instant start = scope_.now();
     const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
     lane.thread.loop().post([this, outcome, &arena = *lane.arena, order = std::move(order)]() mutable {
-      scope_.post(
-          [outcome, part = customize_in(arena, std::move(order))]() mutable { outcome.set(std::move(part)); });
+      scope_.post([outcome, part = customize_in(arena, std::move(order))]() mutable { outcome.set(std::move(part)); });
     });
     Result<std::unique_ptr<MetricPart>> part = co_await outcome;
     if (!part || !*part || lane.surveys->are_large()) lane.surveys = nullptr;
@@ -455,7 +454,8 @@ class MetricKeeper::Workshop {
     std::map<MetricId, std::vector<RegionId>> wanted = cache_.in_demand(scope_.now());
     for (const MetricId& metric : kept_) {
       std::vector<RegionId>& regions = wanted[metric];
-      std::erase_if(regions, [&](RegionId id) { return newest->costs.regions.ids().contains(id) && newest->holds(id); });
+      std::erase_if(regions,
+                    [&](RegionId id) { return newest->costs.regions.ids().contains(id) && newest->holds(id); });
       std::ranges::copy(newest->regions(), std::back_inserter(regions));
     }
     std::vector<std::pair<MetricId, net::Future<Result<>>>> renewals;

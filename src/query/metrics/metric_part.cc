@@ -98,8 +98,11 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const Metric
   const bool has_same_speeds =
       order.metric.slot && order.earlier && order.earlier->costs && order.earlier->speeds_key == speeds_key;
   bool is_planned = false;
-  tbb::parallel_invoke([&] { if (!has_same_speeds) find_speeds(); },
-                       [&] { is_planned = try_with_far_roads([&] { plan->update(*barred, order.surveys.get()); }); });
+  tbb::parallel_invoke(
+      [&] {
+        if (!has_same_speeds) find_speeds();
+      },
+      [&] { is_planned = try_with_far_roads([&] { plan->update(*barred, order.surveys.get()); }); });
   if (!is_planned) return nullptr;
 
   const std::shared_ptr<const overlay::RegionCosts>& live = staged.costs.regions[region];
@@ -112,7 +115,8 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const Metric
   std::shared_ptr<const overlay::RegionCosts> costs = order.metric.slot ? earlier : live;
   // Most cells change from one forecast to the next. Sharing the rest would leave the heap twice as large for good.
   const uint64_t basis_key = basis_key_of(staged, order.metric, region);
-  if (earlier && order.metric.slot && order.earlier->basis_key != basis_key && snapshot::forecast_of(recipe.manifest, region))
+  if (earlier && order.metric.slot && order.earlier->basis_key != basis_key &&
+      snapshot::forecast_of(recipe.manifest, region))
     costs = nullptr;
   if (!costs && order.to_overwrite && order.to_overwrite->layout().map().id() == recipe.map.id())
     costs = std::move(order.to_overwrite);

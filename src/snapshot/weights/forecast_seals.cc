@@ -66,7 +66,8 @@ const pb::Seal& seal_for_slots(const pb::Manifest& manifest, RegionId region) {
   return forecast != nullptr ? forecast->seal() : manifest.seals(static_cast<int>(region.value));
 }
 
-void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now, std::span<const std::optional<Stamp>> complete) {
+void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now,
+                       std::span<const std::optional<Stamp>> complete) {
   std::set<store::BlobHash> that_set_speeds;
   for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
     if (entry->about().action() != kVendorAction) that_set_speeds.insert(entry->blob());
@@ -89,7 +90,8 @@ void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now, s
       if (complete[index]) take(*own.mutable_current());
       continue;
     }
-    if (complete[index] && !own.has_next() && turn_at(now, map, region) != turn_at(taken_at(own.current()), map, region))
+    if (complete[index] && !own.has_next() &&
+        turn_at(now, map, region) != turn_at(taken_at(own.current()), map, region))
       take(*own.mutable_next());
     // The seal cannot be complete beyond the present.
     own.set_lag_ms(std::max<int64_t>(to_ms(now) - own.current().complete_stamp_ms(), 0));

@@ -40,7 +40,8 @@ const pb::Seal& seal_for_slots(const pb::Manifest& manifest, RegionId region);
 
 // For the publisher, once a manifest has its seals and overrides, and still has the forecasts of the last snapshot of
 // its map. `complete` says for each region before when its seal has every batch, if that is known.
-void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now, std::span<const std::optional<Stamp>> complete);
+void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now,
+                       std::span<const std::optional<Stamp>> complete);
 
 // The manifest as it will be once each next forecast has taken its place. Empty if none is named.
 std::optional<pb::Manifest> with_next_forecasts(const pb::Manifest& manifest);
