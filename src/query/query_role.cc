@@ -239,6 +239,7 @@ void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& re
     }
   }
   report_lease(report, now);
+  stager_.leave_room_for(metrics_.bytes_beyond_budget());
   const StagedPtr newest = shelf_.newest();
   if (!newest) return;
   report.set_snapshot(newest->id());

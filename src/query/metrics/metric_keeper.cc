@@ -543,7 +543,7 @@ class MetricKeeper::Workshop {
 
 MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
                            const MetricOptions& options)
-    : workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
+    : budget_bytes_(options.budget_bytes), workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
 
 MetricKeeper::~MetricKeeper() = default;
 

@@ -50,11 +50,14 @@ class MetricKeeper {
   bool has_kept_metrics(Home region) const;
 
   uint64_t bytes() const;
+  // What the favoured metrics have taken beyond `budget_bytes`.
+  uint64_t bytes_beyond_budget() const { return std::max(bytes(), budget_bytes_) - budget_bytes_; }
   // For the answers that calls hold while they wait for a further slot.
   const net::ByteBudget& unfinished_answers() const { return unfinished_answers_; }
 
  private:
   class Workshop;
+  const uint64_t budget_bytes_;
   std::unique_ptr<Workshop> workshop_;
   net::ByteBudget unfinished_answers_{size_t{256} << 20};
 };

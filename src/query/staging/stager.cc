@@ -82,6 +82,11 @@ void Stager::follow(const snapshot::Timetable& timetable) {
   wake_.notify_all();
 }
 
+void Stager::leave_room_for(uint64_t bytes) {
+  const uint64_t segments = bytes / LabelKeeper::kBytesInUse;
+  if (segments_of_room_.exchange(segments) < segments) wake();
+}
+
 void Stager::wake() {
   const std::scoped_lock lock{mutex_};
   ++news_;
@@ -163,7 +168,7 @@ Result<> Stager::stage_wanted(Holdings holdings) {
   const std::array wanted = wanted_;
   lock.unlock();
   if (!shelf_.find(wanted[0])) shelf_.keep_only(wanted);
-  if (labels_.make_way_for(segments_in(maps_, holdings))) shelf_.drop_labels();
+  if (labels_.make_way_for(segments_in(maps_, holdings) + segments_of_room_)) shelf_.drop_labels();
   Result<> outcome;
   for (const SnapshotId id : wanted) {
     if (id == 0 || (id < wanted[1] && !shelf_.find(id))) continue;
@@ -184,7 +189,8 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
 
   const Instant start = BootClock::now();
   // A second layout and its costs take half as much as a held segment does with the pages of its map.
-  const uint64_t held_segments = segments_in(maps_, holdings) + shelf_.segments_laid_out_twice(*snapshot) / 2;
+  const uint64_t held_segments =
+      segments_in(maps_, holdings) + segments_of_room_ + shelf_.segments_laid_out_twice(*snapshot) / 2;
   if (labels_.make_way_for(held_segments)) shelf_.drop_labels();
 
   Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id()), .maps = &maps_};

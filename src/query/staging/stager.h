@@ -28,6 +28,8 @@ class Stager {
   // These may be called from any thread.
   void hold(Holdings holdings);
   void follow(const snapshot::Timetable& timetable);
+  // Labels give way to so much memory, which other metrics have taken beyond their usual share.
+  void leave_room_for(uint64_t bytes);
   // There may be something to do, such as a new map.
   void wake();
   std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
@@ -56,6 +58,8 @@ class Stager {
   const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
   std::atomic<Instant> haste_until_{};
+  // The held segments that would take as much memory as it is to leave.
+  std::atomic<uint64_t> segments_of_room_ = 0;
   // Only stage_wanted touches these.
   LabelKeeper labels_;
   // The next three are of this map.
