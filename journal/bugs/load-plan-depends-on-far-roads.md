@@ -1,6 +1,6 @@
 # A plan for one closed street depends on more roads the larger the map is
 
-Status: open. It costs only time: an owner plans again when a closure changes in any run of 4,096 segments that its plan has read.
+Status: its test passes since searches [head for known roads](../forecasts.md#the-first-call-with-avoid). The table was not measured again. It cost only time: an owner plans again when a closure changes in any run of 4,096 segments that its plan has read.
 
 On square grids with regions of 10,000 segments, for seven single streets each, on a busy machine:
 
@@ -13,4 +13,4 @@ On square grids with regions of 10,000 segments, for seven single streets each, 
 
 So the work is bounded, but it is spread further. The cause was not traced, and real maps were not measured.
 
-**Test.** The last expectation of `Limits.APlanForOneClosedStreetLooksOnlyNearIt` is expected to fail.
+**Test.** The last expectation of `Limits.APlanForOneClosedStreetLooksOnlyNearIt` was expected to fail, and now holds.

@@ -6,7 +6,6 @@
 #include "closures/country.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/layout.h"
-#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -79,7 +78,7 @@ TEST(Limits, APlanForOneClosedStreetLooksOnlyNearIt) {
     EXPECT_LT(plan.barriers.banned.size() + plan.barriers.added.size() + plan.barriers.cut_off.size(), 100);
     return runs;
   };
-  expect_known_bug("load-plan-depends-on-far-roads", runs_read_in_grid(600) < runs_read_in_grid(400) * 3 / 2);
+  EXPECT_LT(runs_read_in_grid(600), runs_read_in_grid(400) * 3 / 2);
 }
 
 }  // namespace
