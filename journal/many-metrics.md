@@ -57,7 +57,7 @@ The live p99 was 0.7 to 0.9 ms, and 0.8 to 1.2 in the flood. The node had 2.0 GB
 
 Metrics have no block labels, as they stay within twice the live call without. A slot's first call misses its 300 ms. In a profile of the flood, nearly half of the
 customizing was the kernel clearing new pages; the far slots took 434 to 2,158 ms of the node's CPU for the same work. A spare heap that is faulted in ahead would hide that,
-but would take 450 MB on every node, and was not built. Nor was a near slot that changes only once a minute, which would make its answers that much older.
+but would take 450 MB on every node, and was not built. A near slot that changes less often than the snapshots [came later](forecasts.md).
 
 ## A new slot with a week
 

@@ -9,13 +9,16 @@ namespace kestrel::closures {
 // vain, it lists all that is ahead, and so no segment is looked at again.
 LeastCosts::Ahead LeastCosts::look_ahead(SegmentId start) {
   constexpr size_t kLeastInVain = 100'000;
+  // 20 km of a way off. A cost that includes a penalty is far larger, and says nothing of how far its neighbours are.
+  constexpr uint64_t kMostBeyond = 2'000'000;
   const bool may_stop = reached_ < 8 * settled_ + kLeastInVain;
   Ahead ahead{{start}};
   uint64_t best = kNone;
   std::vector<Step> steps;
   Queue open;
   open.emplace(entries_[start].from_start = 0, start);
-  while (!open.empty() && !(may_stop && open.top().first / 3 > best)) {
+  const auto is_too_far = [&](uint64_t cost) { return cost > best && (cost / 3 > best || cost - best > kMostBeyond); };
+  while (!open.empty() && !(may_stop && is_too_far(open.top().first))) {
     const auto [so_far, from] = open.top();
     open.pop();
     if (so_far != entries_[from].from_start) continue;
