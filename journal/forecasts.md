@@ -47,9 +47,11 @@ The 20 M map, one query node with two cores, 150,000 drivers, HTTP callers with 
 | A forecast each 30 s, first rule | 8 GiB | 2,000 | 1,609 of 100,000 | 6.7% | 1.22 |
 | A forecast each 30 s, second rule | 8 GiB | 2,000 | 406 of 120,000 | 1.5% | 1.15 |
 | Now | 8 GiB | 2,000 | 140 of 160,000 | 0.5% | 0.94 |
+| Now | 16 GiB | 2,000 | 12 of 123,645 | 0.03% | 0.89 |
 
 **The target of no failure at 2,000 a second is missed.** What stands in the way is a call with a long pair, which waits for a slot that is not there: 0.8 to 1.8 s for a region of 4 to 5 M segments.
 A slot that nothing has asked for is cold too. The first 3 s of those runs failed, and 15 s in the most crowded.
+In the last run, 18 calls met a limit of 48 GB on the process's address space, as each heap reserves eight times its slot.
 The limit for a cold slot is the customizing, 3.4 s of CPU for the map. Only cells that are made on demand, or a plain search on the slot's speeds for the few long pairs, would get round it.
 
 ## The first call with `avoid`
@@ -57,7 +59,8 @@ The limit for a cold slot is the customizing, 3.4 s of CPU for the map. Only cel
 We expected that planning regions side by side would do. It changed little, as **each region's plan walked the whole map**: the way off a motorway was found by listing all that lies ahead, and that is every motorway.
 At each exit it then searched for a main network of 20,000 segments, and built the index of predecessors of every region that it came to.
 
-- `LeastCosts` now looks only three times as far as the start's own goal, and keeps the costs that nothing further can undercut.
+- `LeastCosts` now looks only three times as far as the start's own goal, and at most 20 km beyond it. It keeps the costs that nothing further can undercut.
+  The 20 km came last, and are in none of the figures below: they took the plans of all regions of 2 M segments from 11.8 s to 7.2 s, in one run each.
 - A search for the main network heads for the nearest place that is known to be joined. It then takes about 35 steps, where it took thousands.
 - Up to eight regions are made side by side, the largest first.
 
