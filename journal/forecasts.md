@@ -78,6 +78,8 @@ The barriers had the same hash. The bounded search alone gave 1.31 and 0.49 s fo
 | 2,000 calls a second without tolls, from the node's start | 77% failed in 25 s | None of 60,094 with `--keep-metric no-toll` |
 | Until that node was ready | 18.5 s | 27 s |
 
+On 2 M segments and three cores, a first call across all regions took 2.0 s, for 3.2 s before. But it took 4.4 s of CPU for 2.4, as regions that are planned side by side share no survey.
+
 **A call that needs all 33 regions still misses 2 s.** Their plans for tolls and motorways take 18 s of CPU. About 37% of that is the index of predecessors, on a map that does not store it.
 Most of the rest is towns that such roads cut off, which must be walked whole to show that. Only `--keep-metric` spares such a call the wait.
 
