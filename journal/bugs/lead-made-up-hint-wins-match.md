@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 
 **Tests.** `OneHint.PutsItsPointOnAFarRoadOnlyIfThisProcessVouchesForIt`. `RandomHints` demanded that made-up hints move points far, and now that they hide no distance.
 
-**Cost.** A hint's roads are read, so it saves less than it did. That was not measured.
+**Cost.** A hint's roads are read, so it saves less than it did. A call with hints then cost 1.8 times one without, until [hints got a seal](../sealed-hints.md).
