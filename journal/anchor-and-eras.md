@@ -86,6 +86,7 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 Those are mended. The ledger then got two harsher mixes, in which holders are lost for good and losses are accepted. All five passed 704 runs, with 1,813 restores, 578 salvages, 126 accepted losses and 93 changes of members.
 The harsh ones had passed 807 more before the last fix. The stories catch the planted bugs. The ledger alone needs many seeds for that, and missed an ignored anchor in 4 and ignored rivals in 8.
 A tester (a model) then ran seeds 400 to 618: 1,092 runs passed and none failed, with 2,797 restores. `DiskStory.OfTwoSalvagedStoresOneStopsWhenTheyMeet` catches ignored rivals.
+With [kept votes and the paced anchor](lasting-votes.md), 59 seeds from 20001 on passed all five mixes.
 
 ## What the anchor costs
 
