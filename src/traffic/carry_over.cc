@@ -50,19 +50,25 @@ void CarryOver::add(RegionId source, const Estimate& estimate, int64_t age_ms) {
     lasting.pace.add(one.pace, one.weight);
     lasting.most_weight = std::max(lasting.most_weight, one.weight);
   }
-  drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
+  // Drivers and ended spells have no places to choose them by. But a mere neighbour's are strangers, unless they have
+  // been so near that the region which had these roads knows them too. A village would else take all of the metro's
+  // beside it.
+  const auto age_s = static_cast<int32_t>(std::clamp<int64_t>(age_ms, 0, kLongestRoundMs) / 1000);
+  if (shares_road_with(segments)) {
+    drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
+    for (const EndedSpell& one : estimate.ended) ended_.push_back({one.driver, one.since - age_s, one.until - age_s});
+  }
   frozen_.insert(frozen_.end(), estimate.frozen.begin(), estimate.frozen.end());
   for (const HeardTimes::Slots& heard : estimate.heard) {
     if (heard.square == Square{} || is_near(map::RegionGrid::corners_in(heard.square))) heard_.push_back(heard);
   }
   places_.merge(estimate.places);
-  carry_cars(estimate, segments, static_cast<int32_t>(std::clamp<int64_t>(age_ms, 0, kLongestRoundMs) / 1000));
+  carry_cars(estimate, segments, age_s);
   for (const history::Lesson& lesson : estimate.lessons) carry(lesson, segments);
 }
 
 // The order in which cars stopped and passed tells a queue from a rank, so all regions' times go onto one clock.
 void CarryOver::carry_cars(const Estimate& estimate, IdRange<SegmentId> source, int32_t age_s) {
-  for (const EndedSpell& one : estimate.ended) ended_.push_back({one.driver, one.since - age_s, one.until - age_s});
   for (Spell spell : estimate.spells) {
     spell.shift(-age_s);
     carry(spell, source);
@@ -81,6 +87,13 @@ void CarryOver::carry_cars(const Estimate& estimate, IdRange<SegmentId> source, 
     car.heard -= age_s;
     carry(car, source);
   }
+}
+
+bool CarryOver::shares_road_with(IdRange<SegmentId> source) const {
+  for (const SegmentId id : source) {
+    if (!from_.segment(id).has(map::Segment::kCopy) && !successors(id).empty()) return true;
+  }
+  return false;
 }
 
 bool CarryOver::is_near(std::span<const Coordinate> points) const {

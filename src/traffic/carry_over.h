@@ -65,6 +65,7 @@ class CarryOver {
   // The region's segments that lie on an old one, each with the share of its length that does.
   using Successors = std::vector<std::pair<SegmentId, double>>;
 
+  bool shares_road_with(IdRange<SegmentId> source) const;
   bool is_near(std::span<const Coordinate> points) const;
   Successors successors(SegmentId id) const;
   // Likewise with those of other regions, for a segment near this one.

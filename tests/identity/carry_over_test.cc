@@ -172,6 +172,24 @@ TEST(CarryOver, OverlappingRegionsGiveAllThatTheWholeMapWould) {
   EXPECT_GT(carried, maps.after.segments().size() * 9 / 10);
 }
 
+TEST(CarryOver, DriversComeOnlyFromRegionsThatHadSomeOfTheRoads) {
+  const map::Map map = test::revised_country(1).before;
+  size_t neighbours = 0;
+  for (const RegionId region : map.regions()) {
+    CarryOver carry{map, map, region};
+    for (const RegionId source : map::regions_overlapping(map, map, region)) {
+      Estimate old = uniform(map, source, {.kmh = 7});
+      old.drivers = {{.driver = source.value}};
+      carry.add(source, old);
+      neighbours += source != region;
+    }
+    const std::vector<KnownDriver> drivers = carry.estimate().drivers;
+    ASSERT_EQ(drivers.size(), 1);
+    EXPECT_EQ(drivers[0].driver, region.value);
+  }
+  EXPECT_GT(neighbours, 0);
+}
+
 TEST(CarryOver, FewOfTheOldRegionsHaveAllOfANewOnesProbes) {
   const test::TwoWeeks maps = test::revised_country(1);
   const map::RegionGrid& old_grid = maps.before.region_grid();
