@@ -114,7 +114,13 @@ class TrafficBench {
       regions_.emplace_back(map_, region, traffic::RegionTraffic::Options{options_.threads});
 
     const size_t untimed = options_.warm_up_s * 1000 / kStepMs;
-    replay(std::span{recording}.first(untimed));
+    // A long warm-up is a soak.
+    constexpr size_t kStepsToReport = 600'000 / kStepMs;
+    for (size_t done = 0; done < untimed; done += kStepsToReport) {
+      replay(std::span{recording}.subspan(done, std::min(kStepsToReport, untimed - done)));
+      fmt::print("second {} bytes {:.0f} a segment\n", (now_ms_ - kStartMs) / 1000,
+                 (anonymous_bytes() - bytes_before) / segments);
+    }
     const auto [fixes, matching, estimating] = replay(std::span{recording}.subspan(untimed));
     const auto seconds = static_cast<double>(options_.seconds);
     const double cpu_s = (matching.cpu_ns + estimating.cpu_ns) / 1e9;

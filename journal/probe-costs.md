@@ -246,3 +246,53 @@ Both releases ran at the same time on four crowded cores, once: `bench/freshness
 
 The profile is still flat: the search has 9% of a node, and no other function over 5%. [The floor](#down-the-flat-profile) stands. Nothing was tried for the seals:
 fewer bytes need another format of the summary, or [rarer checkpoints](checkpoints.md).
+
+## A second pass down the profile
+
+With [followers](followers.md#making-them-cheaper), traffic nodes were the largest part of the mission's cores. The search had 19% of them, the shards' bookkeeping and loads 9%, the three meters 9%, and no other class over 5%.
+All changes here keep the hash of the speeds. The times are `kestrel_bench traffic` on Porto with 47,000 drivers, from the third to the fifth minute. The variants shared one core of a very busy machine, so only the ratios count.
+
+| Change, in order | Matching, ns a fix | Estimating |
+|---|---|---|
+| Before | 1,972; 1,898; 1,829 | 1,074; 993; 974 |
+| The floor remembers the road beside each car until that is reported again, and sorts only what is new | 1,968 | 916 |
+| Three stalls are gone in which a value was written in parts and read whole, and a shard keeps its lists' usual room | 1,939; 1,875 | 933; 883 |
+| Roads with no evidence are presumed four in a row, with no list of them and no tables | 1,876 | 883 |
+| The floor merges its reports in place, and far fixes are counted | 1,809 | 860 |
+
+So matching gained 1% and estimating 12%. The wrong guess was that stalls of the store buffer mattered: they drew 3% of the samples, but were mostly waiting for earlier work.
+The change to the roads shows only under a thin fleet. In `bench/counts` it took a probe from 11,476 instructions to 11,156, and all changes together from 11,546 to 11,167. **That is still 4% over the 10,695 of 0.9.0,** and the misses stay at 77.
+[The floor](#down-the-flat-profile) stands: the search is a chain of divisions and unpredictable branches, and only lanes across drivers would shorten it.
+
+### Page faults
+
+They come from every block of over 1 MB, which goes back to the system when it is freed. At 20 M segments, 38% were copies of a region's speeds for its seal, about 30% summaries, 13% replies to reads, and 8% the floor's reports.
+A seal with no overrides now makes three copies fewer, and the floor none. By those shares that is a fifth of the faults, which was not measured again.
+These ran at the same time, once, on one region of 3 M segments with 400,000 drivers.
+
+| The allocator | µs a probe | Of which in the kernel | Faults a second | MB |
+|---|---|---|---|---|
+| As it is | 3.22 | 0.26 | 7,161 | 869 |
+| One arena that keeps all blocks | 3.07 | 0.07 | 379 | 1,106 |
+| `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 3.11 | 0.16 | 2,770 | 893 |
+
+So **all faults are worth 5% of the CPU, and cost 27% more memory to avoid.** Memory is what a continent's nodes lack, so the allocator stays. The last row is the best bargain, but a program cannot set it for itself.
+
+### When every driver jumps
+
+A fleet that restarted with the same ids put 8 M drivers somewhere else. For each, two fixes in a row were searched for as widely as the matcher ever does, twice each, and in vain. [The owners fell minutes behind](followers.md#moves-and-a-node-that-is-behind).
+
+| Option | Outcome |
+|---|---|
+| Give up on a fix that is further than speed and time allow | The search does that already. After a gap of 20 s, most of a town is within reach |
+| A budget of pieces for each fix or second | A fleet that reports every minute needs wide searches too. Not built |
+| **Count the wide searches that fail** | Once 16 more have failed than succeeded in one shard's step, its other far fixes start new tracks, as after a jump of their clock |
+
+The rule depends only on the step, so a follower does the same. A car within 150 m of its last fix is never touched, so queues keep their cars. An honest driver who has gone further in such a step loses one leg.
+With 150,000 drivers in Porto and a gap of 20 s, the next 20 s took a node 8.0 and 8.7 CPU seconds before, and 4.6 now. In calm they took 3.4 to 3.6.
+
+### A soak
+
+`kestrel_bench traffic --drivers 16000 --warm-up 7200` on Porto gave 271, 294, 309, 315 and 315 bytes a segment after 10, 30, 60, 90 and 120 minutes. **So the state is level once the fleet has driven all the roads that it uses.**
+That leaves out the week, which [has its own bound](week-table.md), the allocator's holes, and drivers who come and go. A real owner with 30,000 drivers had 182 MB after 10 minutes, 199 after 30 and 211 after 44, and its follower 104 after 10 and 106 after 30.
+That run was then spoilt by takeovers, as the machine starved it.

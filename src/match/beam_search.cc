@@ -257,7 +257,12 @@ void BeamSearch::offer(const Reach& reach, const Piece& piece, const Correction&
   candidate->belief = correction.posterior(origin.belief, clamped_m);
   if (clamped_m != 0) candidate->spot.along_m += candidate->belief.confine(clamped_m, piece.length_m);
   if (cost > best_cost_) return;
-  best_path_ = {origin.spot, candidate->spot, reach.turns, reach.driven_m + candidate->spot.along_m};
+  // A whole Path would be built on the stack in parts and then loaded at once, which stalls.
+  best_path_.from = origin.spot;
+  best_path_.to.piece = reach.piece;
+  best_path_.to.along_m = candidate->spot.along_m;
+  best_path_.turns = reach.turns;
+  best_path_.length_m = reach.driven_m + candidate->spot.along_m;
   best_cost_ = cost;
   best_miss_cost_ = correction.cost();
   limit_ = std::min(cost + beam_, hopeless_);

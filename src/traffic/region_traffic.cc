@@ -130,11 +130,11 @@ class RegionTraffic::Parts {
     collect();
   }
 
-  Estimate estimate_speeds() {
+  Estimate estimate_speeds(Jams::Given given) {
     places_.close_round();
     lessons_.end_round(now().unix_ms);
     heard_.trim(now().unix_ms);
-    Estimate estimate = jams_ && is_live() ? estimate_with_jams() : flow_.estimate(places_);
+    Estimate estimate = jams_ && is_live() ? estimate_with_jams(given) : flow_.estimate(places_);
     places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
@@ -156,6 +156,7 @@ class RegionTraffic::Parts {
     estimate.delayed = floor_->summary(jams_->now());
   }
 
+  std::span<const FoundJam> found_jams() const { return jams_ ? jams_->found() : std::span<const FoundJam>{}; }
   const Places& places() const { return places_; }
 
   Counts counts() const {
@@ -189,9 +190,9 @@ class RegionTraffic::Parts {
     return silent;
   }
 
-  Estimate estimate_with_jams() {
+  Estimate estimate_with_jams(Jams::Given given) {
     jams_->add(drivers_->review_silence(now().stamp));
-    std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_);
+    std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_, given);
     if (other_jams_) jammed.clear();
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {
       return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
@@ -366,7 +367,9 @@ void RegionTraffic::set_timeline(const Timeline& timeline) { parts_->set_timelin
 void RegionTraffic::add(std::span<const Fix> fixes, Moment received, Use use) { parts_->add(fixes, received, use); }
 void RegionTraffic::add(const Places::News& news) { parts_->add(news); }
 void RegionTraffic::advance(Moment now) { parts_->advance(now); }
-Estimate RegionTraffic::estimate_speeds() { return parts_->estimate_speeds(); }
+Estimate RegionTraffic::estimate_speeds() { return parts_->estimate_speeds(std::nullopt); }
+std::span<const FoundJam> RegionTraffic::found_jams() const { return parts_->found_jams(); }
+Estimate RegionTraffic::estimate_speeds_from(std::span<const FoundJam> found) { return parts_->estimate_speeds(found); }
 void RegionTraffic::summarize(Estimate& estimate) const { parts_->summarize(estimate); }
 Estimate RegionTraffic::estimate() {
   Estimate estimate = estimate_speeds();

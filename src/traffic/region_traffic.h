@@ -75,6 +75,16 @@ struct Estimate {
   std::vector<FrozenSender> frozen;
 };
 
+// A segment on which one round's queues and tunnels make a jam, before any earlier jam eases off. It has no padding.
+struct FoundJam {
+  uint32_t index = 0;
+  // These four are as in Jams::Jammed.
+  float delay_s = 0;
+  float worst_pace = 0;
+  uint32_t is_deep = 0;
+  int32_t heard = 0;
+};
+
 // Totals since construction.
 struct Counts {
   uint64_t fixes = 0;
@@ -149,6 +159,10 @@ class RegionTraffic {
 
   // As of the last `advance`, with only the speeds, the waits and the evidence.
   Estimate estimate_speeds();
+  // What the last estimate found. That takes a third of its time, but few bytes.
+  std::span<const FoundJam> found_jams() const;
+  // The same as `estimate_speeds`, given what that found in the same state. It cannot be summarized.
+  Estimate estimate_speeds_from(std::span<const FoundJam> found);
   // Adds the rest, which only `restore` needs. Call it before any more is added.
   void summarize(Estimate& estimate) const;
   // Both in turn.

@@ -16,7 +16,7 @@ DERIVED = {
     "Drivers": "graph_",
     "Flow": "bare_ free_flow_ map_",
     "HeldJams": "segments_",
-    "JamFloor": "is_watched_ ways_",
+    "JamFloor": "besides_ is_watched_ ways_",
     "Jams": "corridors_",
     "LessonBook": "map_ region_",
     "Matcher": "lists_matches_",
@@ -33,8 +33,8 @@ DERIVED = {
 SCRATCH = {
     "Drivers": "arrivals_",
     "HeldJams": "renamed_ago_s_",
-    "Jams": "survey_",
-    "Matcher": "follower_ output_ unused_",
+    "Jams": "found_ survey_",
+    "Matcher": "far_fixes_lost_ follower_ output_ parting_ unused_",
     "Places": "sighted_ ticked_",
     "Shard": "jobs_ queue_ sender_reports_ sort_space_",
 }

@@ -144,7 +144,11 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   std::vector<uint8_t> beneath = std::move(draft.unborrowed);
   if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || keeper_.rules_set_speeds()))
     beneath = replaceable_part(draft.estimate);
-  const snapshot::Measured measured = apply_overrides(overrides, segments, draft.estimate);
+  const bool is_lender = traffic::is_lender(map_, region_);
+  // Each copy of a large region's speeds is thousands of page faults.
+  const bool needs_measured = !overrides.empty() || is_lender || !speed_files_.empty();
+  const snapshot::Measured measured =
+      needs_measured ? apply_overrides(overrides, segments, draft.estimate) : snapshot::Measured{};
   keeper_.apply_rules(segments, speeds);
 
   Sealed sealed{.seal = std::move(draft.seal), .complete_as_of = draft.complete_as_of};
@@ -158,7 +162,6 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
       make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs);
     });
   }
-  const bool is_lender = traffic::is_lender(map_, region_);
   seal.set_measured(is_lender ? add_blob(snapshot::encode_measured(measured, {speeds, waits}), blobs) : 0);
   seal.set_lent(draft.lent.empty() ? 0 : add_blob(encode_lent(draft.lent), blobs));
   std::string jams = jams_over(speed_files_, segments, measured);

@@ -28,6 +28,9 @@ constexpr size_t kMaxQueuedFixes = 1'000'000;
 // A new owner matches up to so much again. Seals' bytes fall with it in proportion: see journal/checkpoints.md.
 constexpr int64_t kCheckpointPeriodMs = 30'000;
 
+// In all other rounds a follower takes the owner's word for the jams. This one shows if its own queues have diverged.
+constexpr uint64_t kFollowerJudgesEvery = 12;
+
 constexpr size_t kMaxHorizons = 512;
 
 uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& later) {
@@ -52,6 +55,10 @@ uint64_t hash_of_batches(std::span<const store::RegionRead::Item> items) {
   uint64_t hash = 0;
   for (const store::RegionRead::Item& item : items) hash = hash64(item.bytes, hash);
   return hash;
+}
+
+std::string_view bytes_of(const auto& values) {
+  return {reinterpret_cast<const char*>(values.data()), std::span{values}.size_bytes()};
 }
 
 void keep_coverage(Keeper& keeper, store::Coverage& coverage) {
@@ -350,16 +357,16 @@ traffic::Estimate Tracker::end_round(const pb::Step::Round& step) {
     const Result<> added = decode_news(bytes).map([this](const traffic::Places::News& one) { traffic_.add(one); });
     if (!added) spdlog::error("region {} passes over a neighbour's news: {}", region_, added.error().message);
   }
-  traffic::Estimate estimate = traffic_.estimate_speeds();
+  std::vector<traffic::FoundJam> found(step.found_jams().size() / sizeof(traffic::FoundJam));
+  step.found_jams().copy(reinterpret_cast<char*>(found.data()), std::span{found}.size_bytes());
+  traffic::Estimate estimate =
+      step.has_found_jams() ? traffic_.estimate_speeds_from(found) : traffic_.estimate_speeds();
   progress_.jammed = traffic::jammed_in(estimate);
   pass_milestone(moment_in(step.now()).stamp);
   return estimate;
 }
 
 uint64_t Tracker::hash_of(const traffic::Estimate& estimate) const {
-  const auto bytes_of = [](const auto& values) {
-    return std::string_view{reinterpret_cast<const char*>(values.data()), std::span{values}.size_bytes()};
-  };
   const traffic::Places::Times times = traffic_.places().times();
   snapshot::pb::Seal dated;
   snapshot::set_places(times.entries, dated);
@@ -379,6 +386,8 @@ Draft Tracker::draft(Moment now, std::span<const std::string> news, Keeping keep
       .jammed_before = progress_.jammed, .estimate = end_round(step.round()), .complete_as_of = complete_as_of_};
   if (recorded_) step.mutable_round()->set_hash(hash_of(draft.estimate));
   record(std::move(step));
+  if (recorded_ && ++rounds_recorded_ % kFollowerJudgesEvery != 0)
+    recorded_->back().step.mutable_round()->set_found_jams(std::string{bytes_of(traffic_.found_jams())});
   progress_.covered.save(*draft.seal.mutable_coverage());
   progress_.milestones.front().coverage.save(*draft.seal.mutable_replay_from());
   snapshot::set_made(now, draft.seal);

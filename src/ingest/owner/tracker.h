@@ -203,6 +203,7 @@ class Tracker {
   std::optional<pb::Steps> steps_;
   // Since they were last taken, once a copy has been made.
   std::optional<std::vector<Recorded>> recorded_;
+  uint64_t rounds_recorded_ = 0;
 };
 
 }  // namespace kestrel::ingest

@@ -7,7 +7,6 @@
 #include "map/geometry.h"
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/ramps.h"
-#include "traffic/estimate/roads_beside.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -144,7 +143,9 @@ void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_
   place_twins();
   watch_segments();
   std::erase_if(passes_, [now](const FreePass& pass) { return pass.left < now - 2 * kSilentS; });
-  std::ranges::sort(passes_);
+  const auto new_passes = std::ranges::is_sorted_until(passes_);
+  std::sort(new_passes, passes_.end());
+  std::ranges::inplace_merge(passes_, new_passes);
   note_later_arrivals();
   std::vector<Stand> held;
   std::vector<Stand> passed;
@@ -196,37 +197,50 @@ void JamFloor::merge_reports(int32_t now) {
   const auto reports = std::ranges::is_sorted_until(cars_, is_before);
   std::stable_sort(reports, cars_.end(), is_before);
   std::ranges::inplace_merge(cars_, reports, is_before);
-  std::vector<Car> merged;
-  merged.reserve(cars_.size());
+  size_t merged = 0;
   for (const Car& car : cars_) {
     if (car.index != Corridors::kEnd) is_watched_[car.index] = false;
-    if (!merged.empty() && merged.back().driver == car.driver) {
-      update(merged.back(), car);
+    if (merged != 0 && cars_[merged - 1].driver == car.driver) {
+      update(cars_[merged - 1], car);
     } else if (!car.began_held) {
-      Car& added = merged.emplace_back(car);
+      Car& added = cars_[merged++] = car;
       // A car is first reported once it has lost some seconds.
       if (added.since == added.heard) added.since -= static_cast<int32_t>(std::min(added.lost_s, 2 * Loss::kListedS));
     }
   }
+  cars_.resize(merged);
   // As in any jam, a car that falls silent counts for some minutes.
-  std::erase_if(merged, [now](const Car& car) {
+  std::erase_if(cars_, [now](const Car& car) {
     const bool has_left = car.lost_s <= 0 || car.index == Corridors::kEnd;
     return (has_left && car.passed == kNeverPassed) || car.heard < now - Spell::kStandsS;
   });
-  cars_ = std::move(merged);
+  // Only a replay's reports need much more room.
+  if (cars_.capacity() > 4 * cars_.size()) cars_.shrink_to_fit();
+}
+
+std::optional<RoadBeside> JamFloor::road_beside(const Car& car) const {
+  const RoadsBeside others = roads_beside(map_, position_of(car));
+  const auto misfit_m = [&](const RoadBeside& other) { return std::abs(other.left_m - car.left_m); };
+  const auto other = std::ranges::min_element(others, {}, misfit_m);
+  if (other == others.end() || misfit_m(*other) > kTwinWithinM || !segments_.contains(other->position.segment))
+    return std::nullopt;
+  return *other;
 }
 
 void JamFloor::place_twins() {
+  const std::vector<Beside> known = std::exchange(besides_, {});
+  auto last = known.begin();
   const std::vector<Car> before = std::exchange(twins_, {});
   for (const Car& twin : before) is_watched_[twin.index] = false;
   for (Car& car : cars_) {
     car.is_guess = false;
     if (car.index == Corridors::kEnd || car.lost_s < kTwinLostS || car.lost_s > kFloorMostLostS) continue;
-    const RoadsBeside others = roads_beside(map_, position_of(car));
-    const auto misfit_m = [&](const RoadBeside& other) { return std::abs(other.left_m - car.left_m); };
-    const auto other = std::ranges::min_element(others, {}, misfit_m);
-    if (other == others.end() || misfit_m(*other) > kTwinWithinM || !segments_.contains(other->position.segment))
-      continue;
+    last = std::find_if(last, known.end(), [&](const Beside& one) { return one.driver >= car.driver; });
+    const bool is_known =
+        last != known.end() && last->index == car.index && last->at_m == car.at_m && last->left_m == car.left_m;
+    const std::optional<RoadBeside> other = is_known ? last->road : road_beside(car);
+    besides_.push_back({car.driver, car.index, car.at_m, car.left_m, other});
+    if (!other) continue;
     const float share = car.left_m / other->left_m;
     car.is_guess = share > kGuessShare;
     Car& twin = twins_.emplace_back(Car{.driver = car.driver});
@@ -319,17 +333,22 @@ bool JamFloor::was_on_its_road(const FreePass& pass, Car& car) const {
 // A car that came onto a segment after another had slowed there, and first slowed ahead of it, has driven past it. So
 // cars that park in no order are no queue.
 void JamFloor::note_later_arrivals() {
-  std::vector<Car*> placed;
+  struct Placed {
+    uint32_t index = 0;
+    float since_m = 0;
+    Car* car = nullptr;
+  };
+  std::vector<Placed> placed;
   for (Car& car : cars_) {
-    if (car.index != Corridors::kEnd && car.lost_s > 0) placed.push_back(&car);
+    if (car.index != Corridors::kEnd && car.lost_s > 0) placed.push_back({car.index, car.since_m, &car});
   }
-  std::ranges::sort(placed, {}, [](const Car* car) { return std::pair{car->index, -car->since_m}; });
+  std::ranges::sort(placed, {}, [](const Placed& one) { return std::pair{one.index, -one.since_m}; });
   std::vector<int32_t> latest(placed.size());
   for (size_t at = 0, first = 0; at < placed.size(); ++at) {
-    Car& car = *placed[at];
-    if (car.index != placed[first]->index) first = at;
+    Car& car = *placed[at].car;
+    if (car.index != placed[first].index) first = at;
     latest[at] = std::max(at == first ? kNeverPassed : latest[at - 1], car.drove_on ? car.since : kNeverPassed);
-    const auto is_ahead = [&](const Car* other) { return other->since_m > car.at_m + kWanderM; };
+    const auto is_ahead = [&](const Placed& other) { return other.since_m > car.at_m + kWanderM; };
     const auto others = std::span{placed}.subspan(first, at - first);
     const auto ahead = static_cast<size_t>(std::ranges::partition_point(others, is_ahead) - others.begin());
     if (ahead == 0) continue;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/keeper.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
+#include "traffic/estimate/roads_beside.h"
 #include "traffic/estimate/ways.h"
 #include "traffic/region_traffic.h"
 
@@ -95,6 +97,15 @@ class JamFloor {
     float error_m = 0;
     bool is_certain = false;
   };
+  // The road beside a car that fits it best, which changes only when the car is reported again.
+  struct Beside {
+    uint32_t driver = 0;
+    // These three are as in its Car.
+    uint32_t index = 0;
+    float at_m = 0;
+    float left_m = 0;
+    std::optional<RoadBeside> road;
+  };
   // A segment of a way, or of the road that goes on from its ends. Its start counts from the last of the three drivers.
   struct Part {
     uint32_t index = 0;
@@ -104,6 +115,7 @@ class JamFloor {
 
   void merge_reports(int32_t now);
   void update(Car& car, const Car& report) const;
+  std::optional<RoadBeside> road_beside(const Car& car) const;
   void place_twins();
   void note_passers(int32_t now, Car& car) const;
   bool was_on_its_road(const FreePass& pass, Car& car) const;
@@ -130,6 +142,8 @@ class JamFloor {
   std::vector<Car> cars_;
   // A car that has another road close beside it is followed on that one too. These are in order of their drivers.
   std::vector<Car> twins_;
+  // As of the last `apply`, in order of their drivers. They only save time.
+  std::vector<Beside> besides_;
   std::vector<FreePass> passes_;
   // The drivers who have been passed and have long been slow, in order, with their corridors.
   std::vector<std::pair<DriverTag, uint32_t>> aside_;

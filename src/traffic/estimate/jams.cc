@@ -106,13 +106,25 @@ const Jams::Jammed* Jams::last_at(uint32_t index) const {
   return last != last_.end() && last->index == index ? &*last : nullptr;
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Threads& threads) {
+std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Threads& threads,
+                                     Given given) {
   const Spells::WasJammed was_jammed = [this](uint32_t index) { return last_at(index) != nullptr; };
   const Spells::Reviewed reviewed = spells_.review(places, was_jammed);
-  survey_.take(reviewed.on_road);
-  std::vector<Jammed> jammed = judge_queues(places, threads);
+  std::vector<Jammed> jammed;
+  if (!given) {
+    survey_.take(reviewed.on_road);
+    jammed = judge_queues(places, threads);
+  }
+  // This changes the tunnels' state, so it is done in any case.
   add_blocked_tunnels(places, silent, jammed);
-  std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
+  found_.clear();
+  for (const Jammed& jam : jammed) {
+    if (jam.worst_pace >= kQueuePace)
+      found_.push_back({jam.index, jam.delay_s, jam.worst_pace, jam.is_deep, jam.heard});
+  }
+  jammed.clear();
+  for (const FoundJam& jam : given.value_or(found_))
+    jammed.push_back({jam.index, jam.delay_s, jam.worst_pace, jam.is_deep != 0, 0, jam.heard});
   ease_off(jammed, tunnels_.unheard_queues(places, silent, reviewed.across_gaps, was_jammed),
            just_lapsed(reviewed.lapsed));
   last_ = jammed;

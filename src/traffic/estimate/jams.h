@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,9 +55,12 @@ class Jams {
   // The jams that its cars make, whatever its speeds say. Some may be on the rim.
   std::vector<Jammed> restored_queues();
 
+  // What another has found in the same state, if that is known. No queue is then surveyed.
+  using Given = std::optional<std::span<const FoundJam>>;
   // Returns the region's jammed segments, each once.
-  std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Threads& threads);
-  // Adds what `restore` needs, as of that call. It leaves out the rim.
+  std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Threads& threads, Given given = {});
+  std::span<const FoundJam> found() const { return found_; }
+  // Adds what `restore` needs, as of that call, which must have been given nothing. It leaves out the rim.
   void summarize(std::span<const Vanished> silent, Estimate& out) const;
 
   void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
@@ -82,6 +86,7 @@ class Jams {
   Spells spells_;
   Survey survey_;
   Tunnels tunnels_;
+  std::vector<FoundJam> found_;
   // What `find` last returned, by index, and when.
   std::vector<Jammed> last_;
   int32_t last_s_ = 0;

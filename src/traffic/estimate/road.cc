@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <ranges>
 
 #include "base/hot_path.h"
 
@@ -27,12 +28,6 @@ using Floats = float __attribute__((vector_size(kRoadLanes * sizeof(float))));
 using Wholes = int32_t __attribute__((vector_size(kRoadLanes * sizeof(int32_t))));
 using Block = std::array<Floats, kRoadLanes>;
 
-// By quarters of a km/h, within which the code never changes.
-constexpr auto kSpeeds = [] {
-  std::array<map::Speed, 1024> speeds;
-  for (size_t at = 0; at < speeds.size(); ++at) speeds[at] = map::Speed::from_kmh(static_cast<double>(at) / 4);
-  return speeds;
-}();
 // By code.
 constexpr auto kMetresPerSecond = [] {
   std::array<float, 256> speeds{};
@@ -54,6 +49,29 @@ Floats by_group(Wholes groups, const Zones::Paces& values) {
 Wholes whole(Floats values, float most) {
   values = greater(values, Floats{});
   return __builtin_convertvector(values < most ? values : Floats{} + most, Wholes);
+}
+
+// As Speed::from_kmh, whose code never changes within a quarter of a km/h.
+constexpr int kMostQuarterKmh = 4 * 195;
+constexpr auto speed_code_of(auto quarter_kmh) {
+  const auto code = quarter_kmh <= 240 ? (quarter_kmh + 1) >> 1 : (quarter_kmh + 242) >> 2;
+  return code == 0 ? code + 1 : code;
+}
+static_assert(std::ranges::all_of(std::views::iota(0, 1024), [](int quarters) {
+  return speed_code_of(std::min(quarters, kMostQuarterKmh)) == map::Speed::from_kmh(quarters / 4.0).code;
+}));
+
+// As kMetresPerSecond.
+Floats metres_per_second_of(Wholes codes) {
+  return __builtin_convertvector(codes <= 120 ? codes : (codes - 60) * 2, Floats) * metres_per_second({1});
+}
+
+// Stores the lowest byte of each of the first lanes.
+void store_bytes(Wholes values, size_t count, void* to) {
+  using Bytes = uint8_t __attribute__((vector_size(sizeof(Wholes))));
+  const auto all = std::bit_cast<Bytes>(values);
+  const auto lowest = __builtin_shufflevector(all, all, 0, 4, 8, 12);
+  std::memcpy(to, &lowest, count);
 }
 
 // Paces have no upper bound, so a standstill that was expected would outweigh any number of cars that drive through.
@@ -104,10 +122,15 @@ class RoadPass {
     publish_evidence(roads.items);
   }
 
-  void take_undriven(uint32_t first, uint64_t chosen, const BareRoad* segments) {
-    choose(first, chosen);
-    for (size_t at = 0; at < count_; at += kRoadLanes) means_[at / kRoadLanes] = presume(segments + first, at);
-    publish_speeds();
+  // Call it first. Picking out the roads that nobody has driven would take longer than presuming the others' speeds
+  // too.
+  void take_undriven(uint32_t first, uint32_t count, uint64_t driven, const BareRoad* segments) const {
+    if (count < kRoadLanes) return presume(segments, first, count);
+    constexpr uint64_t kAllLanes = (1 << kRoadLanes) - 1;
+    for (uint32_t next = 0; next < count; next += kRoadLanes) {
+      const uint32_t at = std::min<uint32_t>(next, count - kRoadLanes);
+      if ((driven >> at & kAllLanes) != kAllLanes) presume(segments, first + at, kRoadLanes);
+    }
   }
 
  private:
@@ -137,9 +160,8 @@ class RoadPass {
     return in_lanes([&](size_t lane) { return expected_.replaced_paces[first_ + offsets_[first + lane]]; });
   }
 
-  void spare_vendors_roads(size_t first, Floats& zone_pace, Floats& zone_share) const {
-    if (!has_vendor_) return;
-    const Wholes is_vendors = replaced_paces(first) > 0;
+  static void spare_vendors_roads(Floats replaced, Floats& zone_pace, Floats& zone_share) {
+    const Wholes is_vendors = replaced > 0;
     zone_pace = is_vendors ? Floats{} + 1 : zone_pace;
     zone_share = is_vendors ? Floats{} : zone_share;
   }
@@ -153,21 +175,32 @@ class RoadPass {
     return replaced > 0 && from_week > most ? most : from_week;
   }
 
-  // What `estimate` gives for roads with no evidence.
-  Means presume(const BareRoad* segments, size_t first) const {
-    const auto road_at = [&](size_t lane) { return static_cast<int32_t>(segments[offsets_[first + lane]].bits); };
-    const Wholes roads{road_at(0), road_at(1), road_at(2), road_at(3)};
+  // Sets what `estimate` would give for roads with no evidence, for up to four segments in a row.
+  void presume(const BareRoad* segments, uint32_t first, size_t count) const {
+    Wholes roads{};
+    std::memcpy(&roads, segments + first, count * sizeof(BareRoad));
+    const auto in_row = [=](auto value_at) {
+      return in_lanes([&](size_t lane) { return value_at(first + std::min(lane, count - 1)); });
+    };
     const Floats length_cm = __builtin_convertvector(roads >> BareRoad::kLengthShift, Floats);
     const Floats length_m = greater(length_cm / 100, Floats{} + Road::kShortestM);
-    const Floats free_flow_s =
-        length_m / in_lanes([&](size_t lane) { return kMetresPerSecond[road_at(lane) & UINT8_MAX]; });
+    const Floats free_flow_s = length_m / metres_per_second_of(roads & UINT8_MAX);
     const Wholes groups = roads >> BareRoad::kGroupShift & 3;
     Floats zone_pace = by_group(groups, zone_.pace);
     Floats zone_share = by_group(groups, zone_.wait_share);
-    spare_vendors_roads(first, zone_pace, zone_share);
-    const Floats pace = presumed_pace(zone_pace, of_usual(first, &history::Going::pace), expected_);
-    return {length_m, pace, pace * free_flow_s,
-            prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s), Floats{}};
+    if (has_vendor_)
+      spare_vendors_roads(in_row([this](size_t at) { return expected_.replaced_paces[at]; }), zone_pace, zone_share);
+    Floats usual_pace = Floats{} + history::Going{}.pace;
+    Floats usual_s = Floats{} + history::Going{}.wait_s;
+    if (!expected_.roads.empty()) {
+      usual_pace = in_row([this](size_t at) { return expected_.roads[at].pace; });
+      usual_s = in_row([this](size_t at) { return expected_.roads[at].wait_s; });
+    }
+    const Floats pace = presumed_pace(zone_pace, usual_pace, expected_);
+    const auto [speeds, waits] = codes_of(
+        {length_m, pace, pace * free_flow_s, prior_wait_s(is_learned_, usual_s, zone_share, free_flow_s), Floats{}});
+    store_bytes(speeds, count, &out_.speeds[first]);
+    store_bytes(waits, count, &out_.waits[first]);
   }
 
   Means estimate(std::span<Road> roads, size_t first, size_t count, Sums& sums) const {
@@ -188,7 +221,7 @@ class RoadPass {
 
     Floats zone_pace = of_roads([this](const Road& road) { return zone_.pace[road.group]; });
     Floats zone_share = of_roads([this](const Road& road) { return zone_.wait_share[road.group]; });
-    spare_vendors_roads(first, zone_pace, zone_share);
+    if (has_vendor_) spare_vendors_roads(replaced_paces(first), zone_pace, zone_share);
     const Floats wait_prior_weight = of_roads([](const Road& road) { return road.wait_prior_weight(); });
     const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
@@ -216,22 +249,27 @@ class RoadPass {
     std::memcpy(&column[first], &values, sizeof values);
   }
 
+  // Those of the speeds, and the waits' seconds.
+  static std::pair<Wholes, Wholes> codes_of(const Means& mean) {
+    // A wait has whole seconds and no sign, so the rest of it is spread over the road.
+    const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
+    const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
+    const Floats kmh = 3.6F * mean.length_m / greater(mean.moving_s + rest_s, mean.moving_s / 2);
+    return {speed_code_of(whole(kmh * 4, kMostQuarterKmh)), seconds};
+  }
+
   void publish_speeds() const {
-    Column wait_s, quarter_kmh;
+    Column wait_s, codes;
     for (size_t first = 0; first < count_; first += kRoadLanes) {
-      const Means& mean = means_[first / kRoadLanes];
-      // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-      const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
-      const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
-      const Floats kmh = 3.6F * mean.length_m / greater(mean.moving_s + rest_s, mean.moving_s / 2);
+      const auto [speeds, seconds] = codes_of(means_[first / kRoadLanes]);
       store(seconds, first, wait_s);
-      store(whole(kmh * 4, kSpeeds.size() - 1), first, quarter_kmh);
+      store(speeds, first, codes);
     }
     map::Speed* const speeds = &out_.speeds[first_];
     map::Wait* const waits = &out_.waits[first_];
     for (size_t at = 0, count = count_; at < count; ++at) {
       const uint32_t offset = offsets_[at];
-      speeds[offset] = kSpeeds[quarter_kmh[at]];
+      speeds[offset].code = codes[at];
       waits[offset].seconds = wait_s[at];
     }
   }
@@ -302,8 +340,8 @@ KESTREL_HOT_PATH void estimate_zone(Zones::Zone& zone, const BareRoad* segments,
       if (has_presumed) prefetch_all(segments[later], kBlockItems);
     }
     const SparseArray<Road>::Run driven = roads.run(first, count);
+    if (has_presumed) pass.take_undriven(first, count, driven.present, segments);
     if (driven.present != 0) pass.take_driven(first, driven);
-    if (has_presumed) pass.take_undriven(first, ~driven.present & UINT64_MAX >> (kBlockItems - count), segments);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
 #include "base/hot_path.h"
@@ -25,8 +26,8 @@ KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, ui
                                      Observations& out) {
   const float gained_m = leg.path.is_known() ? leg.path.length_m : leg.step.length();
   const float free_s = gained_m / graph[leg.path.to.piece].free_flow_m_s();
-  const bool has_moved_on = measure(gained_m, leg.elapsed_s - free_s);
-  const float counted_s = lost_s();
+  const bool has_moved_on = move_on(gained_m);
+  const float counted_s = add_loss(leg.elapsed_s - free_s);
   const bool is_listed = counted_s >= Loss::kListedS;
   // A short track cannot take back what an earlier one has reported.
   if (!is_listed && (!may_be_listed_ || is_partial())) return;
@@ -50,19 +51,30 @@ float LossMeter::lost_s() const {
   return static_cast<float>(std::accumulate(lost_.begin(), lost_.end(), 0)) / kStepsPerS;
 }
 
-bool LossMeter::measure(float gained_m, float lost_s) {
+bool LossMeter::move_on(float gained_m) {
   float into_m = std::max(static_cast<float>(into_cm_) / 100 + gained_m, -kStretchM);
   const auto passed = static_cast<size_t>(std::max(into_m, 0.F) / kStretchM);
   if (passed != 0) {
     stretches_ = static_cast<uint8_t>(std::min(stretches_ + passed, lost_.size()));
     has_driven_up_ |= !is_partial() || static_cast<float>(lost_[0]) < kDrivingUpS * kStepsPerS;
-    std::fill(lost_.begin(), std::shift_right(lost_.begin(), lost_.end(), static_cast<ptrdiff_t>(passed)), 0);
+    // The first four are shifted as one word, so that nothing is read just after it was written in parts.
+    uint64_t word = 0;
+    std::memcpy(&word, lost_.data(), sizeof word);
+    lost_[4] = passed <= 4 ? static_cast<uint16_t>(word >> 16 * (4 - passed)) : 0;
+    word = passed < 4 ? word << 16 * passed : 0;
+    std::memcpy(lost_.data(), &word, sizeof word);
     into_m -= static_cast<float>(passed) * kStretchM;
   }
   into_cm_ = static_cast<int16_t>(into_m * 100);
-  const float steps = static_cast<float>(lost_[0]) + lost_s * kStepsPerS + 0.5F;
-  lost_[0] = static_cast<uint16_t>(std::clamp<float>(steps, 0, UINT16_MAX));
   return passed != 0;
+}
+
+float LossMeter::add_loss(float lost_s) {
+  const int earlier = lost_[1] + lost_[2] + lost_[3] + lost_[4];
+  const float steps = static_cast<float>(lost_[0]) + lost_s * kStepsPerS + 0.5F;
+  const auto latest = static_cast<uint16_t>(std::clamp<float>(steps, 0, UINT16_MAX));
+  lost_[0] = latest;
+  return static_cast<float>(earlier + latest) / kStepsPerS;
 }
 
 }  // namespace kestrel::traffic

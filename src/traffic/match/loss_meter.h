@@ -29,7 +29,9 @@ class LossMeter {
 
   bool is_partial() const { return stretches_ < lost_.size() - 1; }
   // Returns whether the car has reached a new stretch.
-  bool measure(float gained_m, float lost_s);
+  bool move_on(float gained_m);
+  // Returns what `lost_s` then would.
+  float add_loss(float lost_s);
 
   // In steps, with the stretch that the car is on first.
   std::array<uint16_t, 5> lost_{};

@@ -33,6 +33,10 @@ constexpr float kHaltingShare = 0.8F;
 // No device that waits until it has moved reports a shorter step.
 constexpr float kUnmovedM = 3;
 
+// Once so many more wide searches have failed in one step than have found a way, the whole fleet has jumped, as when
+// its ids are dealt out anew. The step's other far fixes then start new tracks. See journal/probe-costs.md.
+constexpr int kMostFarFixesLost = 16;
+
 // With more error, a fix tells nothing of any one road.
 constexpr float kVagueErrorM = 100;
 // One jump of a car raises the first number of doubts.
@@ -43,6 +47,16 @@ constexpr uint8_t kMostDoubts = 7;
 bool is_vague(Coordinate place, float error_m) {
   constexpr int32_t kHundredth = 100'000;
   return error_m > kVagueErrorM || (place.x % kHundredth == 0 && place.y % kHundredth == 0);
+}
+
+// A search that finds no way to such a fix takes as long as a hundred others.
+bool needs_wide_search(const Track& track, const Fix& fix) {
+  constexpr int64_t kShortGapMs = 6000;
+  constexpr float kNearM = 150;
+  if (fix.unix_ms - track.unix_ms() <= kShortGapMs || !track.is_on_road() || !track.trace.reaches(fix.unix_ms))
+    return false;
+  const match::Motion& motion = track.trace.motion();
+  return motion.step_to(motion.frame_at(fix.place)).length() > kNearM;
 }
 
 bool is_under_way(const Track& track) {
@@ -341,11 +355,13 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
   const int64_t elapsed_ms =
       track.trace.receiver().claimed_m() == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.times.seen_unix_ms, 0);
   const Stamp last_placed = track.placed_at();
+  const bool is_far = needs_wide_search(track, fix);
+  const bool is_taken_for_lost = is_far && far_fixes_lost_ > kMostFarFixesLost;
   const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F,
-                                                 static_cast<float>(to_ms(received.stamp) - fix.unix_ms) * 1e-3F);
+                                                 static_cast<float>(to_ms(received.stamp) - fix.unix_ms) * 1e-3F) ||
+                          is_taken_for_lost;
   const bool goes_on = !has_jumped && track.trace.reaches(fix.unix_ms);
-  std::optional<Parting> parting;
-  if (!goes_on) parting = parting_before(track, fix);
+  Parting* const parting = !goes_on && (parting_ = parting_before(track, fix)) ? &*parting_ : nullptr;
   if (parting) parting->has_jumped |= has_jumped;
   // The clock has just taken in this fix's lateness, which says nothing of when the one before it came.
   if (parting && parting->unix_ms == track.unix_ms()) parting->placed_at = last_placed;
@@ -360,10 +376,11 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
   const float before_m_s = track.trace.motion().speed_m_s();
   const Spot last_end = track.is_on_road() ? track.spot() : Spot{};
   std::optional<match::Move> move = follower_.follow(track.trace, reading, track.holds.is_settled());
+  if (is_far && goes_on) far_fixes_lost_ += move && move->path.is_known() ? -1 : 1;
   if (!move) {
     track.is_halting = false;
     doubt(track);
-    list(fix, std::nullopt);
+    list(fix, {});
     return Worth::kNone;
   }
   // Another owner heard it drive up. Now that it stands or creeps, its fixes fit either side of the road.
@@ -455,10 +472,11 @@ void Matcher::report(Track& track, const Leg& leg, Use use) {
   track.holds.owe_getaway();
 }
 
-void Matcher::list(const Fix& fix, std::optional<Spot> spot) {
-  ++(spot ? output_.counts.matched : output_.counts.unmatched);
+void Matcher::list(const Fix& fix, Spot spot) {
+  const bool fits = spot.piece.valid();
+  ++(fits ? output_.counts.matched : output_.counts.unmatched);
   if (!lists_matches_) return;
-  output_.matches.push_back({fix.driver, fix.unix_ms, spot ? std::optional{graph_.position_of(*spot)} : std::nullopt});
+  output_.matches.push_back({fix.driver, fix.unix_ms, fits ? std::optional{graph_.position_of(spot)} : std::nullopt});
 }
 
 }  // namespace kestrel::traffic

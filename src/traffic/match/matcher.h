@@ -83,6 +83,9 @@ class Matcher {
   // lateness when it came, plus the cluster's time since then.
   Worth follow(Track& track, const Fix& fix, Moment received, Use use, Stamp now);
 
+  // Call it before each step's fixes.
+  void start_step() { far_fixes_lost_ = 0; }
+
   // What a fix is compared with: a new track has yet to take up its driver's past, and a replay goes over that again.
   const FixTimes& times_of(const Track& track, Use use) const;
   // Whether a fix that is not early, but no later than the track's last by a fast clock, is new. A repeat would lie
@@ -150,13 +153,18 @@ class Matcher {
   // Takes the same, and goes on with the car's passes.
   void report_unseen_passes(Track& track, const TrackSummary& summary, match::Vec faced, float unseen_s,
                             const Leg& leg);
-  void list(const Fix& fix, std::optional<Spot> spot);
+  // The piece is not valid for a fix that fits no road.
+  void list(const Fix& fix, Spot spot);
 
   const PieceGraph& graph_;
   match::Follower follower_;
   bool lists_matches_;
   Output output_;
   Observations unused_;
+  // Of this step's fixes that needed a wide search: how many more had no way to them than had one.
+  int far_fixes_lost_ = 0;
+  // Of the fix that is being followed. Few have one, and a local would be cleared for each.
+  std::optional<Parting> parting_;
   std::unordered_map<DriverHash, Parting> partings_;
 };
 

@@ -45,6 +45,7 @@ void Shard::advance(Stamp now, const Senders& senders) {
   sender_reports_.clear();
   if (queue_.empty()) return;
   plan_jobs();
+  matcher_.start_step();
   for (size_t i = 0, last = 0; i < jobs_.size(); ++i) {
     if (i % kGroup == 0) load_ahead(i);
     if (i >= last) last = end_of_upload(i);
@@ -379,7 +380,10 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
 
 void Shard::drop_spare_room() {
   Observations& seen = output().observations;
-  const auto shrink = [](auto&... lists) { (lists.shrink_to_fit(), ...); };
+  // A step in calm has a fix for a fraction of the tracks. Freeing that much would only fault it in again.
+  const auto shrink = [this](auto&... lists) {
+    ((lists.capacity() > tracks_.size() ? lists.shrink_to_fit() : void()), ...);
+  };
   shrink(queue_, sender_reports_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses,
          seen.first_fixes);
 }
