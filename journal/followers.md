@@ -96,7 +96,58 @@ In the largest region that blob grew from 2.0 to 3.4 MB: by 0.90 for what is kno
 
 - `SteadySpeeds` is no part of the copy. It resumes from the last seal, which fails in a region of over 65,536 segments with overrides. The first seal there passes all small changes that were held back, up to 30 s early.
 - A follower does not lay out the border's overlay ahead, so a promotion still does that.
-- A map switch hands on only summaries, and the next map has no followers until it is committed.
-- A rebalancing moves a region before its new owner has a copy, so the region has no new seal meanwhile. If that node had just begun to copy as the follower, it starts again, and the owner pauses twice. It would be better to make the node the follower first, and move the region once it has caught up.
+- A map switch hands on only summaries, and neither map has followers while it lasts.
 - A node does not follow a region until its own former owner of it has ended, so with two traffic nodes a region has no follower for about 20 s after a planned move.
 - With `--owner-memory 90MB` on a small map, all regions had followers before a map switch and none 40 s after it, and later one region was left to an ingest node. Nodes then held more memory without followers than they had with them. The cause was not found. With 200 MB the followers came back.
+
+## Making them cheaper
+
+With followers, a probe took 6.6 µs on a busy machine (`bench/probe_costs`, 2 M segments, 584,000 drivers), and the follower had nearly half of that.
+Of both together, the tracks were 52%, handing on their results 12%, estimating 20%, and seals, the kernel and the rest 16%.
+
+**What limits a follower is bytes.** At list prices a byte that crosses zones costs about as much as 2 µs of a core. So whatever the owner sends for each probe must be well under one byte.
+
+| Option | Bytes a probe | Outcome |
+|---|---|---|
+| The owner's passages and holds, in place of matching | About 100, counted from their sizes | The follower would also have no tracks, which are [what a takeover needs most](summary-takeovers.md#what-was-missing). Not built |
+| Those, and all tracks every 20 s | About 200 | A promotion would match up to 20 s of fixes again. Not built |
+| The paths of the search's survivors | About 4 | It spares under half of the search, or 8%. Not built |
+| No seals, summaries or border | 0 | It never had them |
+| **The jams that the owner found** | 20 for each jammed segment and round | The follower surveys no queue and asks no model. It does in every twelfth round, so that its hash still shows if its spells have diverged |
+| **None, with `--no-followers`** | 0 | The operator's choice. A planned move still copies the state |
+
+The jams and [the floor's changes](probe-costs.md#a-second-pass-down-the-profile) together took both nodes from 6.61 to 6.02 µs a probe, in one run of both at once.
+The floor's share is about 4 of those 9 points, by the offline runs. So **a follower still costs over four fifths of its owner**, and exactness leaves no way round its matching.
+
+## Promotion
+
+The 6.8 s above ran until the seal was in service, which includes a lease of 1.5 s and staging. `bench/freshness` now counts until the commit.
+These are 3.9 M segments and 400,000 drivers on five cores of a busy machine, before any change.
+
+| From the kill, s | Step |
+|---|---|
+| 1.4 | The leader finds the node silent |
+| 1.55 | All 16 followers are owners |
+| 2.9 | They have sealed. Of 2 CPU seconds, the border's layout took about a quarter and the first checkpoint a fifth |
+| 3.1 | The commit |
+| 4.8, 4.7, 4.9 | In service, in three runs |
+
+The oldest answer was 9.3, 9.3 and 9.4 s, against 7.6, 7.0 and 7.2 in calm. So both aims were met at this size. **At 120 M segments they are not:** on full machines, promoted followers took 10 to 18 s to restore.
+Laying out the border ahead would cost every follower 25 bytes a segment, and layouts in the map file spare most of that time for nothing. Going on with the last owner's checkpoint would save 0.2 s here, but its blobs may be gone by the commit. Neither was built.
+
+**Zones.** The third of the bytes that crossed zones was [15 kB/s of heartbeats and manifests](zones.md#measured), and live reads already stayed in their zone. But any read that hit its size limit sent the next to another zone.
+Now only a replay does, or a backlog that has lasted for 2 s. That was not measured.
+
+## Moves, and a node that is behind
+
+A rebalancing now names a successor, which becomes the region's follower, and gets the region once it has caught up. It does not wait if it cannot follow, if the owner is 5 s behind, or after a minute.
+
+A run at 120 M segments showed how followers fed an overload. Every driver jumped at once, and the owners fell behind. Followers kept their cores although they had a low priority, lost track, and took new copies, each of which paused an owner for 2 to 5 s.
+The planner moved regions between nodes that were all behind. Pushes were refused for 100 s. In calm it had also made five moves in four minutes, at two copies each. Now:
+
+- While an owner has had a backlog for 3 s, its node repeats no steps, takes no copy and gives none to a follower. After 30 s its followers must copy again, and until then they can be promoted only with an old state.
+- No region moves to a node that has one 5 s behind.
+- While the busiest node's owners use under 40% of its threads, a region moves only to a node with under 70% of its work.
+- [The jump itself is cheaper](probe-costs.md#when-every-driver-jumps).
+
+These three rules have not been run at that size, and have no test of their own.

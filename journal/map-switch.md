@@ -80,3 +80,22 @@ about a million calls failed, and no batch waited over 9.4 s for a snapshot. The
 switches in a row on the same map. At 20 M segments under the mission load, on separate machines (commit b35af9d),
 staging took 192 s: 50 s for the upload and about as long for each round of copies. A switch there (commit 044657f) took
 29 s, and no recorded call failed.
+
+## Using the followers' memory
+
+The aim was a switch in 60 s, with a quarter more memory than owners and followers have in calm. Two changes were made.
+
+- **There are no followers while two maps are placed.** An owner that is lost in that minute starts from a checkpoint, as all of the next map's owners do anyway.
+- **A region takes drivers and ended spells only from regions that had some of its roads.** It had taken those of every neighbour on the grid, so each village got the whole metro's, and passed them on in a roll-back.
+  Those who had been near its roads are known to the region that had them.
+
+These are 2 M segments with 400,000 drivers and 4,000 calls a second, on five busy cores. The switch came after 70 s, and the roll-back 45 s after it. Memory is that of both traffic nodes, which had 1,800 MB before the switch, and 1,956 after 125 s with none. Each row is one run.
+
+| | Switch, s | Its peak, MB | Roll-back, s | Its peak, MB | Failed calls |
+|---|---|---|---|---|---|
+| No followers during the switch | 30 | 3,732 | 71 | 5,633 | 0 |
+| And no neighbours' drivers | 29 | 2,767 | 30 | 3,478 | 0 |
+| And no neighbours' ended spells, on busier cores | 35 | 2,784 | 45 | 3,684 | 0 |
+
+**The time is met, and the memory is missed:** the peak is 1.4 times the calm, and a roll-back that follows at once takes 1.8 to 1.9 times. The floor is 1.0, as two owners are the size of an owner and its follower.
+The peak is no passing cost of the start. A minute later the new owners and their followers still have 2,700 MB, and a roll-back adds only 150 to that. Whether that is inherited state or holes in the heap was not traced. No week had been learned, and nothing was run at 20 M.

@@ -64,3 +64,24 @@ checkpoints on, which is up to 30 s more. Both seeds then kept their jams. Such 
 If every node has skipped some, a reader takes the one that has skipped least. Peers of a reader's own node first say only what they lack, so equal copies cost no transfer.
 Trimming alone was the wrong measure: a node that is cut off has trimmed least, and held the reader back. If all nodes have dropped probes since the checkpoint, the owner goes
 on without them, as waiting would stop its region for good. `NewOwner.*` test the choice and the copying.
+
+## A small town
+
+The aims for Porto with 500 drivers were 3 GB written a day and 0.08 cores. **Both are missed.** A default `kestrel up` wrote 27.8 GB and took 0.16 cores, in one run of 90 s before idle nodes were made to wake less often.
+The simulator sends ten batches a second, of a dozen probes each. Each ingest node wrote 105 kB a second:
+
+| Part | kB a second | Why |
+|---|---|---|
+| Ten batches | 41 | Each is synced by itself, in a block of 4 KiB |
+| Five other writes | 20 | Manifests, trims and rosters, likewise |
+| Blobs | 14 | Three fifths are the whole state, every 30 s |
+| The rest, by subtraction | 30 | A new segment and a checkpoint every 2 s, and the files' metadata |
+
+**The floor for ten prompt acknowledgements a second is 7 GB a day:** a block on each of two disks. So the aim needs fewer syncs, whatever else is saved. None of these was built.
+
+| Option | Why not |
+|---|---|
+| Holding small batches for half a second | It would save 8 GB. But a gateway that sends each probe by itself, over 16 connections, would be held to 32 probes a second |
+| Records of 512 bytes | A disk writes 4 KiB anyway, and a torn block could then harm a batch that was acknowledged |
+| A checkpoint every 8 s | Up to 6 GB. But probes would stay on disk for up to 12 s longer, and they may stay for only a minute |
+| Letting trims and rosters wait for the next batch | Up to 5 GB, and the most promising |

@@ -65,6 +65,11 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   // journal/anchor-and-eras.md.
   app.add_flag("--cautious-restart", node.ingest.restarts_cautiously,
                "Ingest: after a start, vote only once a node of every majority has been heard");
+  // Saves nearly half of the traffic nodes' CPU and memory. It is off, as a lost owner's successor then takes seconds
+  // longer and judges some jams differently. Turn it on where that is worth the saving. See journal/followers.md.
+  app.add_flag(
+      "--no-followers", node.follows_none,
+      "Traffic: follow no other node's regions, which halves CPU and memory but makes takeovers slow and inexact");
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
   app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");
   app.add_option("--ingest", node.ingest_urls, "The ingest nodes' URLs")->required()->delimiter(',');

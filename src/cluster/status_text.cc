@@ -81,6 +81,9 @@ std::string followers_text(const pb::Status& status) {
   std::string count = fmt::format("{} of {} regions have one", followed, status.regions_size());
   const auto lacks_one = [](const pb::RegionStatus& one) { return one.follower().empty(); };
   if (std::ranges::none_of(status.regions(), lacks_one)) return count;
+  const auto is_unwilling = [](const pb::NodeStatus& one) { return one.alive() && one.report().follows_none(); };
+  if (std::ranges::any_of(status.nodes(), is_unwilling)) return count + "; traffic nodes run with --no-followers";
+  if (!status.maps().wanted().empty()) return count + "; the map switch uses their memory";
   return count + "; each needs another traffic node of the same build, with memory to spare";
 }
 

@@ -19,7 +19,10 @@ struct TrafficRole::Parts {
     // Otherwise each thread would keep the largest vectors that it has ever made.
     return_large_blocks_at_once();
     feed.serve(router);
-    directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
+    directory.add_reporter([this, follows_none = options.follows_none](cluster::pb::Report& report) {
+      owners.add_to(report);
+      report.set_follows_none(follows_none);
+    });
     scope.every(1s, [this, &directory] {
       const cluster::ViewPtr view = directory.view();
       store.add_nodes(view->urls_of(cluster::pb::INGEST));

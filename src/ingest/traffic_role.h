@@ -17,6 +17,8 @@ struct TrafficOptions {
   int threads = 2;
   traffic::UsualSettings usual;
   uint64_t max_memory = UINT64_MAX;
+  // The leader then makes this node no region's follower.
+  bool follows_none = false;
 };
 
 // All that a traffic node does: it turns probes into seals for the regions that the publisher asks it for. It keeps

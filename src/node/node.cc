@@ -141,9 +141,9 @@ void Node::start_role(NodeOptions& options) {
     ingest_.emplace(maps, router_, directory_, options.ingest);
     guard_members(router_, {directory_.self().url(), credentials, [this] { return ingest_->store_status()->voters; }});
   } else if (options.role == cluster::pb::TRAFFIC) {
-    traffic_.emplace(
-        maps, router_, directory_,
-        ingest::TrafficOptions{credentials, options.threads, options.ingest.usual, options.ingest.max_memory});
+    traffic_.emplace(maps, router_, directory_,
+                     ingest::TrafficOptions{credentials, options.threads, options.ingest.usual,
+                                            options.ingest.max_memory, options.follows_none});
   } else {
     drain_mark_.emplace(options.ingest.data, directory_);
     options.query.credentials = credentials;

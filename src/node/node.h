@@ -41,6 +41,8 @@ struct NodeOptions {
   int threads = 2;
   // The most segments that a query node is given; 0 for no limit.
   uint64_t max_segments = 0;
+  // As in ingest::TrafficOptions.
+  bool follows_none = false;
   // Only in the demo: the simulator that takes the live map's orders.
   std::string simulator_url;
   // How long a node that is leaving fails /ready before it closes its port, for load balancers to notice.

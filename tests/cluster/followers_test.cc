@@ -32,6 +32,11 @@ struct FollowedCluster : SimulatedCluster {
   ptrdiff_t followed() const {
     return std::ranges::count(view().layout().regions(), true, &pb::RegionPlacement::has_follower);
   }
+  int owned_by(std::string_view name) const {
+    int count = 0;
+    for (const RegionId region : kEveryRegion) count += view().owner(region)->name() == name;
+    return count;
+  }
   int most_on_a_node() const {
     std::map<const pb::Node*, int> counts;
     for (const RegionId region : kEveryRegion) {
@@ -83,6 +88,44 @@ TEST(FollowerPlacement, ANodeOfAnotherBuildFollowsNoneAndIsFollowedByNone) {
     EXPECT_EQ(follower == nullptr, cluster.view().owner(region)->name() == "traffic-0");
     EXPECT_TRUE(follower == nullptr || follower->name() != "traffic-0");
   }
+}
+
+TEST(FollowerPlacement, NodesThatAreToldToFollowNoneStillTakeOverAndShareRegions) {
+  FollowedCluster cluster{20};
+  for (int node = 0; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].follows_none = true;
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.followed(), 0);
+  EXPECT_THAT(cluster.status(), HasSubstr("0 of 24 regions have one; traffic nodes run with --no-followers"));
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 0);
+  cluster.machine("traffic-0").start();
+  cluster.world.run_for(60s);
+  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+}
+
+TEST(FollowerPlacement, ARegionMovesOnlyOnceItsNextOwnerHasACopy) {
+  FollowedCluster cluster{20};
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(30s);
+  cluster.conditions["traffic-0"].has_copies = false;
+  cluster.machine("traffic-0").start();
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 0);
+  cluster.conditions["traffic-0"].has_copies = true;
+  cluster.world.run_for(30s);
+  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+  EXPECT_EQ(cluster.followed(), kRegionCount);
+}
+
+TEST(FollowerPlacement, ACopyThatNeverComesOnlyDelaysAMove) {
+  FollowedCluster cluster{20};
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(30s);
+  cluster.conditions["traffic-0"].has_copies = false;
+  cluster.machine("traffic-0").start();
+  cluster.world.run_for(70s);
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 1);
 }
 
 TEST(FollowerPlacement, ThereAreNoneBelowTheirFeatureLevel) { EXPECT_EQ(FollowedCluster(20, 1, false).followed(), 0); }

@@ -26,6 +26,7 @@ class Switching : public testing::Test {
     for (const Instant end = now_ + duration; now_ < end; now_ += timers::kLeaderTick) {
       beat("ingest", pb::INGEST);
       for (int i = 0; i < kQueryNodes; ++i) beat(fmt::format("query-{}", i), pb::QUERY);
+      for (int i = 0; i < traffic_nodes; ++i) beat(fmt::format("traffic-{}", i), pb::TRAFFIC);
       controller_->tick(1, now_);
     }
   }
@@ -42,6 +43,7 @@ class Switching : public testing::Test {
   SnapshotId staged = 1;
   std::set<std::string> lacking;
   std::set<std::string> slow;
+  int traffic_nodes = 0;
   uint64_t max_segments = 0;
   uint32_t new_region_segments = 100;
 
@@ -50,12 +52,14 @@ class Switching : public testing::Test {
     pb::HeartbeatRequest heartbeat;
     heartbeat.mutable_node()->set_name(name);
     heartbeat.mutable_node()->set_role(role);
+    heartbeat.mutable_node()->set_level(kFollowersLevel);
     heartbeat.mutable_node()->set_max_segments(max_segments);
     heartbeat.set_sequence(++sequence_);
     pb::Report& report = *heartbeat.mutable_report();
     *report.mutable_maps() = maps;
     report.set_snapshot(staged);
     report.set_in_service(staged);
+    if (traffic_nodes > 0) report.set_cluster_level(kFollowersLevel);
     report.add_maps_held("old");
     add_regions(name, kOld, report);
     if (!lacking.contains(name)) {
@@ -97,6 +101,26 @@ TEST_F(Switching, EveryRegionHasItsReplicasBeforeTheCallsCome) {
   EXPECT_TRUE(view().is_ready_for(kNew));
   for (size_t region = 0; region < 3; ++region) EXPECT_EQ(view().replicas(RegionId{region}, kNew).size(), needed);
   EXPECT_EQ(view().layout().map(), "old");
+}
+
+TEST_F(Switching, FollowersLeaveTheirMemoryToTheOtherMapsOwnersUntilTheOldMapHasGone) {
+  traffic_nodes = 2;
+  run_for(5s);
+  EXPECT_NE(view().follower(RegionId{0}, kOld), nullptr);
+  want_new_map();
+  run_for(1s);
+  EXPECT_NE(view().owner(RegionId{0}, kNew), nullptr);
+  EXPECT_EQ(view().follower(RegionId{0}, kOld), nullptr);
+  run_for(5s);
+  maps.clear_wanted();
+  maps.set_previous("old");
+  maps.set_committed("new");
+  maps.set_switched_at(++staged);
+  maps.set_as_of(staged);
+  run_for(1s);
+  EXPECT_EQ(view().follower(RegionId{0}, kNew), nullptr);
+  run_for(6s);
+  EXPECT_NE(view().follower(RegionId{0}, kNew), nullptr);
 }
 
 TEST_F(Switching, SaysSoIfTheNewMapDoesNotFit) {

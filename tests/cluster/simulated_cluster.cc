@@ -87,13 +87,14 @@ class SimulatedCluster::Program {
   void play_followers(pb::Report& report) const {
     report.set_cluster_level(kFollowersLevel);
     report.set_state_format(conditions_.state_format);
+    report.set_follows_none(conditions_.follows_none);
     const ViewPtr view = directory.view();
     for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{view->region_count()}}) {
       if (view->follower(region) == nullptr || view->follower(region)->name() != directory.self().name()) continue;
       pb::FollowerReport& one = *report.add_followed();
       one.set_map(key_of_map(view->layout().map()).value);
       one.set_region(region.value);
-      one.set_lag_ms(0);
+      if (conditions_.has_copies) one.set_lag_ms(0);
     }
   }
 

@@ -45,6 +45,9 @@ struct Conditions {
   bool stopping = false;
   std::string warning;
   std::string state_format;
+  bool follows_none = false;
+  // Otherwise it is still copying each region that it follows.
+  bool has_copies = true;
   std::map<RegionId, double> load;
   enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
 };

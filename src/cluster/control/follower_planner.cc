@@ -11,7 +11,7 @@ constexpr Duration kFollowerMovePeriod = 10s;
 
 bool can_follow(const Member& node, const OwnerPlanner::Ownership& one) {
   const Member* owner = one.traffic_node();
-  return owner != nullptr && &node != owner && !node.node.draining() &&
+  return owner != nullptr && &node != owner && !node.node.draining() && !node.report.follows_none() &&
          node.report.state_format() == owner->report.state_format();
 }
 
@@ -37,14 +37,21 @@ void FollowerPlanner::plan(const Owners& owners, Members nodes, OwnerRoom& room,
     held[node] += one.segments;
     room.set_aside(*node, one.segments);
   };
+  // A follower goes before its node is full, so that it leaves the owners some of their slack.
+  const auto may_stay = [&](const Member& node, const OwnerPlanner::Ownership& one) {
+    return can_follow(node, one) && one.segments <= (room.to_fill(node) + room.to_keep(node)) / 2;
+  };
   // A node that follows the region anyway, as under an earlier controller, goes on.
   for (const OwnerPlanner::Ownership* one : largest_first) {
     const Member* const last = std::exchange(followers_[one->region], nullptr);
+    // The node to which the region is to move takes its copy as the follower.
+    if (std::ranges::count(nodes, one->successor) != 0 && may_stay(*one->successor, *one)) {
+      give(*one, one->successor);
+      continue;
+    }
     const auto stays = std::ranges::find_if(nodes, [&](const Member* node) {
       const bool is_at_work = last != nullptr ? node == last : node->following(one->map, one->region) != nullptr;
-      // It goes before the node is full, so that it leaves the owners some of their slack.
-      const double most_segments = (room.to_fill(*node) + room.to_keep(*node)) / 2;
-      return is_at_work && can_follow(*node, *one) && one->segments <= most_segments;
+      return is_at_work && may_stay(*node, *one);
     });
     if (stays != nodes.end()) give(*one, *stays);
   }
@@ -60,7 +67,9 @@ void FollowerPlanner::plan(const Owners& owners, Members nodes, OwnerRoom& room,
       return std::pair{closeness(*node, *one->owner), (held[node] + one->segments) / node->threads()};
     });
     if (const Member* const present = followers_[one->region]) {
-      if (now < next_move_ || closeness(*best, *one->owner) >= closeness(*present, *one->owner)) continue;
+      if (present == one->successor || now < next_move_ ||
+          closeness(*best, *one->owner) >= closeness(*present, *one->owner))
+        continue;
       next_move_ = now + kFollowerMovePeriod;
     }
     give(*one, best);

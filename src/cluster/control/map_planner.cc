@@ -70,7 +70,8 @@ void MapPlanner::plan(Members living, SnapshotId in_service, bool is_cut_off, In
   plan_owners(living, now);
 }
 
-// The map that is being sealed has the first claim on the owners' memory, and its followers the last.
+// The map that is being sealed has the first claim on the owners' memory, and its followers the last. During a switch
+// there are none: the other map's owners take their memory and their cores.
 void MapPlanner::plan_owners(Members living, Instant now) {
   OwnerRoom room{roster_};
   for (const bool is_committed : {true, false}) {
@@ -80,7 +81,7 @@ void MapPlanner::plan_owners(Members living, Instant now) {
     }
   }
   for (auto& [id, placed] : placed_) {
-    const bool are_wanted = roster_.level() >= kFollowersLevel && id == roster_.maps().committed();
+    const bool are_wanted = roster_.level() >= kFollowersLevel && placed_.size() == 1;
     placed.placement.plan_followers(living, room, are_wanted, now);
   }
 }

@@ -16,6 +16,8 @@ constexpr Duration kLoadSmoothing = 30s;
 constexpr Duration kRecoveryTime = 15s;
 // A new owner copies the region's state, so moves for the sake of balance are few and far apart.
 constexpr Duration kMovePeriod = 2s;
+// A successor that has not caught up by then gets the region anyway, and copies it as its owner.
+constexpr Duration kLongestMove = 60s;
 constexpr Duration kLeastTenure = 20s;
 // A region that lacks room waits this long, and then takes the place of one that has caught up, or has long tried to.
 constexpr Duration kWaitForTurn = 15s;
@@ -23,9 +25,15 @@ constexpr Duration kLongestTurn = 60s;
 // The share of a node's room that may be starting a turn.
 constexpr double kMostStarting = 0.1;
 constexpr Duration kCaughtUpWithin = 3s;
+// A node with such a region has no cores to spare for another, whatever its load seems to be.
+constexpr Duration kFarBehind = 5s;
 // A node that lost regions by stalling gets none back for the sake of balance until this has passed, or it restarts.
 constexpr Duration kBenchedFor = 3min;
 constexpr double kMoveMargin = 0.85;
+// While a node's owners keep less of its threads busy, a region leaves it only for a node that has under that share of
+// its work. Evening out small differences would cost more in copies than it gains.
+constexpr double kBusyShare = 0.4;
+constexpr double kFarLighter = 0.7;
 // The thread-seconds a second that sealing the whole map is taken to cost. It decides until load has been measured.
 constexpr double kLoadOfSize = 0.5;
 
@@ -38,6 +46,11 @@ bool is_stalled(const Ownership& one) { return is_slow(one) && one.owner->slow_o
 bool has_caught_up(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
   return report != nullptr && report->has_age_ms() && std::cmp_less(report->age_ms(), to_ms(kCaughtUpWithin));
+}
+
+bool is_far_behind(const Ownership& one) {
+  const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
+  return report != nullptr && std::cmp_greater(report->age_ms(), to_ms(kFarBehind));
 }
 
 // The decisions of one step.
@@ -60,6 +73,7 @@ class Round {
         taker->segments += one.segments;
         if (now - one.since < kLeastTenure && !has_caught_up(one)) taker->starting += one.segments;
         taker->stalling |= is_slow(one);
+        taker->behind |= is_far_behind(one);
       }
     }
   }
@@ -129,7 +143,7 @@ class Round {
     }
   }
 
-  // Makes the one move that takes most off the busiest node without making another as busy. A node replays one such
+  // Plans the one move that takes most off the busiest node without making another as busy. A node replays one such
   // region at a time, so that its others stay punctual.
   void rebalance() {
     if (takers_.empty()) return;
@@ -139,11 +153,22 @@ class Round {
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
       const Taker* taker = lightest_for(one);
-      if (taker == nullptr || taker->stalling || taker->benched || taker->starting > 0) continue;
+      if (taker == nullptr || taker->stalling || taker->behind || taker->benched || taker->starting > 0) continue;
       if (taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
+      if (busiest.busyness(0) < kBusyShare && taker->busyness(0) > kFarLighter * busiest.busyness(0)) continue;
       if (best == nullptr || weight(one) > weight(*best)) best = &one;
     }
-    if (best != nullptr) give(*best, *lightest_for(*best));
+    if (best != nullptr) best->successor = lightest_for(*best)->member;
+  }
+
+  // A move is given up if it no longer helps, or if its successor cannot take the region.
+  void review_move(Ownership& one) {
+    const Taker* from = taker_of(one);
+    const auto to = takers_.find(one.successor->index);
+    const bool stands = from != nullptr && to != takers_.end() && to->second.member == one.successor &&
+                        !to->second.stalling && !to->second.behind && to->second.has_room_for(one) &&
+                        to->second.busyness(weight(one)) < from->busyness(0);
+    if (!stands) one.successor = nullptr;
   }
 
  private:
@@ -161,6 +186,7 @@ class Round {
     double starting = 0;
     double weight = 0;
     bool stalling = false;
+    bool behind = false;
     bool benched = false;
   };
 
@@ -216,7 +242,7 @@ class Round {
       former->weight -= weight(one);
       former->segments -= one.segments;
     }
-    one.owner = nullptr;
+    one.owner = one.successor = nullptr;
     one.lacks_room = true;
     one.since = now_;
   }
@@ -274,10 +300,28 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
   round.turn_to_reserves(reserves, room);
   if (takes_turns) round.take_turns();
   const bool has_traffic_nodes = !nodes.empty() && nodes.front()->node.role() == pb::TRAFFIC;
-  if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {
+  if (const auto moving = std::ranges::find_if(regions_, &Ownership::successor); moving != regions_.end()) {
+    round.review_move(*moving);
+  } else if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {
     round.rebalance();
+    move_planned_ = now;
     next_move_ = now + kMovePeriod;
   }
+}
+
+void OwnerPlanner::finish_move(const std::function<const Member*(RegionId)>& follower_of, Instant now) {
+  const auto one = std::ranges::find_if(regions_, &Ownership::successor);
+  if (one == regions_.end() || !one->successor->alive) return;
+  const pb::FollowerReport* report = one->successor->following(one->map, one->region);
+  const bool has_state =
+      report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
+  // An owner that is behind gives no follower a copy, and needs the relief now.
+  const bool can_wait = follower_of(one->region) == one->successor && now - move_planned_ < kLongestMove &&
+                        one->owner != nullptr && !is_far_behind(*one);
+  if (!has_state && can_wait) return;
+  one->owner = std::exchange(one->successor, nullptr);
+  one->since = now;
+  next_move_ = now + kMovePeriod;
 }
 
 }  // namespace kestrel::cluster

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -31,6 +32,8 @@ class OwnerPlanner {
     bool lacks_room = false;
     // When it got its owner, or began to lack room.
     Instant since;
+    // The node to which it is to move for the sake of balance, once that has a copy of its state.
+    const Member* successor = nullptr;
   };
 
   // For each slow node's process, the instant until which it gets only regions that no other node can take.
@@ -43,6 +46,10 @@ class OwnerPlanner {
   // what `nodes` have no room for.
   void plan(Members nodes, Members reserves, const OwnerRoom& room, bool takes_turns, Instant now);
 
+  // Call it first, with the followers of the last step. A region moves to its successor when that has caught up as its
+  // follower, or at once if it cannot be the follower.
+  void finish_move(const std::function<const Member*(RegionId)>& follower_of, Instant now);
+
   const IdVector<RegionId, Ownership>& regions() const { return regions_; }
 
  private:
@@ -50,6 +57,8 @@ class OwnerPlanner {
   Bench bench_;
   Instant last_planned_;
   Instant next_move_;
+  // When a region last got a successor.
+  Instant move_planned_;
   // From the last outage of the store.
   Instant recovered_at_;
 };

@@ -32,6 +32,7 @@ void Placement::plan(Members living, const Teams& teams, SnapshotId due, Instant
 void Placement::plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now) {
   const std::vector<const Member*> traffic = workers_among(living, pb::TRAFFIC, map_);
   const std::vector<const Member*> ingest = workers_among(living, pb::INGEST, map_);
+  owners_.finish_move([this](RegionId region) { return follower(region); }, now);
   const bool has_reserves = takes_turns && !traffic.empty();
   owners_.plan(traffic.empty() ? ingest : traffic, has_reserves ? ingest : Members{}, room, takes_turns, now);
   for (const OwnerPlanner::Ownership& one : owners()) {

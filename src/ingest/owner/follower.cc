@@ -50,7 +50,7 @@ net::Task<> Follower::listen(std::string url) {
     if (lineage_ != 0) {
       going = co_await fetch_steps(url);
       if (!going && going.error().code == Code::kOutOfRange) lose_track(going.error());
-    } else if (!shop_.is_copying && scope_.now() >= copied_ + copy_pause_) {
+    } else if (!shop_.is_copying && !shop_.is_owner_behind && scope_.now() >= copied_ + copy_pause_) {
       // A copy is in both nodes' memory twice for a moment, so a node takes one at a time.
       shop_.is_copying = true;
       const ScopeExit done{[&shop = shop_] { shop.is_copying = false; }};
@@ -179,6 +179,9 @@ void Follower::serve(const FollowCall& call) {
 
 net::Task<> Follower::repeat_steps() {
   while (tracker_) {
+    // A low priority is not enough, as followers would still take the caches and the cores' other threads. One that
+    // stands still for long has to copy again, but answers need the owners now.
+    while (shop_.is_owner_behind && !is_handing_over_ && !log_.wants_copy()) co_await repeating_->sleep(kFollowPause);
     std::vector<Replay::Turn> turns;
     for (std::optional<Replay::Turn> turn; lineage_ != 0 && turns.size() < kMostTurnsInJob && (turn = replay_->next());)
       turns.push_back(std::move(*turn));

@@ -97,6 +97,9 @@ void Owner::ask(const SealCall& call) {
 
 void Owner::serve(const FollowCall& call) {
   if (!has_sealed_ || gave_up_) return call.reply(error(Code::kUnavailable, "the region's owner is starting"));
+  // The pause for a copy would put the node further behind. A new owner's copy relieves it.
+  if (shop_.is_owner_behind && call.request().lineage() == 0 && !call.request().to_own())
+    return call.reply(error(Code::kUnavailable, "the owner's node has a backlog"));
   log_.follow(call);
   if (call.request().to_own()) shop_.lanes.live.hurry();
 }

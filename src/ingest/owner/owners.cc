@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTidyEvery = 1s;
 // A follower outlasts its place in the view by so long, in case the region's new owner asks it for a copy.
 constexpr Duration kFollowerLingers = 2s;
+// A shorter backlog may be only the pause for a draft or a copy.
+constexpr Duration kFollowersYieldAfter = 3s;
 
 }  // namespace
 
@@ -139,8 +141,11 @@ void Owners::tidy_and_report() {
   std::erase_if(owners_,
                 [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
   tend_followers();
-  const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
-  shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
+  const auto is_any_behind_for = [this](Duration time) {
+    return std::ranges::any_of(owners_, [=](const auto& entry) { return entry.second.is_behind_for(time); });
+  };
+  shop_.throughput.end_window(scope_.now(), is_any_behind_for(kTidyEvery));
+  shop_.is_owner_behind = is_any_behind_for(kFollowersYieldAfter);
   cluster::pb::Report reports;
   for (auto& [region, owner] : owners_) owner.add_to(reports);
   for (auto& [region, one] : followers_) one.follower->add_to(reports);

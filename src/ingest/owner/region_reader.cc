@@ -14,6 +14,8 @@ constexpr size_t kMaxQueuedReads = 12;
 constexpr size_t kMaxQueuedBytes = size_t{2} << 20;
 
 constexpr Duration kRetryPause = 100ms;
+// A read that was held up, or a follower's that waited for its owner, is made up for within this time.
+constexpr Duration kBriefly = 2s;
 
 size_t bytes_in(const store::RegionRead& read) { return fixes_in(read) * traffic::kPackedFixBytes; }
 
@@ -38,7 +40,10 @@ RegionReader::RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, c
 
 net::Task<Result<>> RegionReader::read(bool urgent) {
   const bool is_behind = behind_since_ || !cursor_.covers(sealed_);
-  SharedReads& lane = is_behind ? lanes_.behind[region_.value % lanes_.behind.size()] : lanes_.live;
+  const bool is_far_behind = !cursor_.covers(sealed_) || (behind_since_ && scope_.now() - *behind_since_ > kBriefly);
+  SharedReads& lane = is_far_behind ? lanes_.behind[region_.value % lanes_.behind.size()]
+                      : is_behind   ? lanes_.briefly_behind
+                                    : lanes_.live;
   const auto reading = lane.read({region_, cursor_, selection_});
   if (is_behind || urgent) lane.hurry();
   Result<store::RegionRead> read = co_await reading;

@@ -11,13 +11,14 @@
 namespace kestrel::ingest {
 
 // Regions that are behind read as fast as they can, mostly from the disk. They have calls of their own, so that the
-// others neither wait for them nor are hurried into small, costly reads. Those calls go to other ingest nodes, too, as
-// they can fill one's link.
+// others neither wait for them nor are hurried into small, costly reads. A replay or a lasting backlog is read from
+// other ingest nodes, too, as it can fill one's link. All else is read in the node's own zone.
 struct ReadLanes {
   ReadLanes(net::Loop& loop, store::StoreClient& store)
-      : live(loop, store, 0), behind{{{loop, store, 1}, {loop, store, 2}}} {}
+      : live(loop, store, 0), briefly_behind(loop, store, 0), behind{{{loop, store, 1}, {loop, store, 2}}} {}
 
   SharedReads live;
+  SharedReads briefly_behind;
   std::array<SharedReads, 2> behind;
 };
 

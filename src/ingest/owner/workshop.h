@@ -29,6 +29,8 @@ struct Workshop {
   Throughput throughput{workers.threads()};
   // Whether a follower is taking a copy.
   bool is_copying = false;
+  // Whether an owner has had a backlog for some seconds. Followers then leave it the cores.
+  bool is_owner_behind = false;
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
 };
