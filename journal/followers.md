@@ -117,7 +117,16 @@ Of both together, the tracks were 52%, handing on their results 12%, estimating 
 | **None, with `--no-followers`** | 0 | The operator's choice. A planned move still copies the state |
 
 The jams and [the floor's changes](probe-costs.md#a-second-pass-down-the-profile) together took both nodes from 6.61 to 6.02 µs a probe, in one run of both at once.
-The floor's share is about 4 of those 9 points, by the offline runs. So **a follower still costs over four fifths of its owner**, and exactness leaves no way round its matching.
+The floor's share is about 4 of those 9 points, by the offline runs. Four clusters then ran at once, with 300,000 drivers each, and were timed from the 90th to the 130th second. That is one run.
+
+| Two traffic nodes | µs a probe | Page faults a second | MB |
+|---|---|---|---|
+| 0.10.0, which has no followers | 3.40 | 725 | 848 |
+| With followers, before | 7.01 | 2,506 | 1,792 |
+| Now | 6.61 | 1,941 | 1,758 |
+| Now, with `--no-followers` | 3.87 | 1,370 | 919 |
+
+So **a follower still costs seven tenths of its owner**, as exactness leaves no way round its matching. And **an owner costs 14% more than in 0.10.0**, where the aim was no more than in 0.9.0.
 
 ## Promotion
 
@@ -132,7 +141,7 @@ These are 3.9 M segments and 400,000 drivers on five cores of a busy machine, be
 | 3.1 | The commit |
 | 4.8, 4.7, 4.9 | In service, in three runs |
 
-The oldest answer was 9.3, 9.3 and 9.4 s, against 7.6, 7.0 and 7.2 in calm. So both aims were met at this size. **At 120 M segments they are not:** on full machines, promoted followers took 10 to 18 s to restore.
+The oldest answer was 9.3, 9.3 and 9.4 s, against 7.6, 7.0 and 7.2 in calm. After the changes, with an ingest node killed too, the commit came after 3.1 s, and the ages were 9.7 s against 7.2, and 7.8 as the regions moved back. So both aims are met at this size. **At 120 M segments they are not:** on full machines, promoted followers took 10 to 18 s to restore.
 Laying out the border ahead would cost every follower 25 bytes a segment, and layouts in the map file spare most of that time for nothing. Going on with the last owner's checkpoint would save 0.2 s here, but its blobs may be gone by the commit. Neither was built.
 
 **Zones.** The third of the bytes that crossed zones was [15 kB/s of heartbeats and manifests](zones.md#measured), and live reads already stayed in their zone. But any read that hit its size limit sent the next to another zone.
