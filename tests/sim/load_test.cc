@@ -164,6 +164,8 @@ TEST(Osrm, IsAskedTheSameQuestion) {
   EXPECT_EQ(osrm_target(request),
             "/table/v1/driving/1.500000,0.000000;2.500000,0.000000;0.000000,-3.000000?bearings=150,45;250,45;"
             "&generate_hints=false&skip_waypoints=true&sources=0;1&destinations=2");
+  request.set_with_distances(true);
+  EXPECT_TRUE(osrm_target(request).ends_with("&destinations=2&annotations=duration,distance"));
 }
 
 }  // namespace

@@ -95,9 +95,10 @@ std::string profile_of(const auto& request) { return request.profile().empty() ?
 }  // namespace
 
 std::string osrm_target(const v1::MatrixRequest& request) {
-  return fmt::format("/table/v1/{}/{}&sources={}&destinations={}", profile_of(request),
+  return fmt::format("/table/v1/{}/{}&sources={}&destinations={}{}", profile_of(request),
                      places_and_bearings({&request.sources(), &request.targets()}), indexes(0, request.sources_size()),
-                     indexes(request.sources_size(), request.targets_size()));
+                     indexes(request.sources_size(), request.targets_size()),
+                     request.with_distances() ? "&annotations=duration,distance" : "");
 }
 
 std::string osrm_target(const v1::RouteRequest& request) {
