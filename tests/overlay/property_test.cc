@@ -359,6 +359,36 @@ TEST_P(EveryWidth, GridsWithWideCutsAndManyTies) {
   });
 }
 
+// Where ties are everywhere, one tie hides the next. Here a path has at most a few, and most have none.
+TEST_P(EveryWidth, MatchingCallsWithRareTiesHaveTheLengthsOfTheirRoutes) {
+  for_each_seed(3, [](uint64_t seed) {
+    Random random{seed};
+    map::RoadNetwork network = test::grid_network(24, 24);
+    for (map::Turn& turn : network.turns) turn.cost_ms = 0;
+    for (map::Segment& segment : network.segments) segment.length_cm += random.below(1000);
+    const map::Map map = test::make_map(std::move(network), {});
+    Weights weights = test::free_flow_weights(map);
+    for (map::Weight& weight : weights) weight.bits = 1000 * (1 + random.below(30));
+    const Costs cells = test::all_costs(map, weights, 16);
+    Costs labelled = cells;
+    for (const auto& region : cells.regions)
+      labelled.labels.add(make_labels(std::make_shared<LabelLayout>(region->shared_layout(), 256), region));
+
+    Search search;
+    Positions points(51);
+    std::vector<End> ends(points.size());
+    for (int call = 0; call < 60; ++call) {
+      for (size_t i = 0; i < points.size(); ++i) {
+        points[i] = {SegmentId{random.below(map.segments().size())}};
+        ends[i] = {{&points[i], 1}};
+      }
+      const Matrix matrix = search.matrix(labelled, std::span{ends}.first(50), std::span{ends}.last(1), true);
+      for (size_t i = 0; i < matrix.lengths_cm.size(); ++i)
+        ASSERT_EQ(matrix.lengths_cm[i], search.route(cells, ends[i], ends.back()).value().length_cm) << "call " << call;
+    }
+  });
+}
+
 TEST_P(EveryWidth, AGridWhoseCellsHaveFloors) {
   static const map::Map map = test::make_map(test::grid_network(72, 80), {});
   const RegionLayout layout{map, RegionId{0}};
