@@ -38,7 +38,17 @@ so it would never have rested. Slow owners gain most from a rest. Late seals now
 
 ## What it gains and costs
 
-PERIOD
+One node of each role, with one thread each, served 20 M segments, 200,000 drivers and 1,450 calls a second. So the leader chose 15 s. The runs took turns on a shared Xeon, and each was measured for 30 or 60 s.
+
+| | `--snapshot-period 5` | Default |
+|---|---|---|
+| Staging, cores | 0.125, 0.122, 0.115 | **0.086, 0.085, 0.093** |
+| The traffic node, cores | 0.42, 0.41, 0.50 | **0.30, 0.30, 0.29** |
+| The snapshot's age: median, s | 7.0, 7.1, 6.5 | 13.4, 13.8, 14.3 |
+| At worst | 9.4, 10.1, 9.0 | 21.3, 22.8, 22.9 |
+
+That is only 1.4 times less staging, where I had expected 2.4. So few calls repay no labels, and customizing follows what has changed, which is more in a longer period.
+Labels cost the same for any period, so with them the bench gives [2.4 times less](staging-cost.md). Scaled so, the continent's 4.6 and 8.2 cores become about 3.3 and 4.5. **By that count the aim of 3 is missed.** It was not measured at 120 M.
 
 The starting study scored accuracy on Porto, with three seeds. I did not repeat that.
 
