@@ -34,7 +34,7 @@ Only the cells' headers are copied, since they hold pointers. A test holds a has
 - **Zones are not stored.** They are 48 of the 62 ns. Storing their outlines spared only 8, as the time goes on each patch's neighbours. I had expected the cutting to be the cost.
 - **Predecessors repay their bytes least.** They are stored since a plan that crossed a border read all of the next region's turns to index them, which on a map in parts fetched that region.
   A list for each junction would take 6 bytes, but each look-up would then search turns. Steps of 16 bits would take 8. Both were only counted.
-- **Owners no longer pack their cells** ([patch](../experiments/packed_cells.patch)). With stored cells, the packed copy would have come on top. It was 60 ns of their set-up. By count, an owner now takes about 12 bytes a segment more, or 6%, with any map.
+- **Owners no longer pack their cells** ([patch](../experiments/packed_cells.patch)). With stored cells, the packed copy would have come on top. It was 60 ns of their set-up. An owner's overlay now takes 34 bytes a segment with any map, where [25 were measured](probe-costs.md) before. That is about 4% of an owner.
 
 ## A restart
 
