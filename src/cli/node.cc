@@ -101,6 +101,11 @@ void add_timing(CLI::App& app, node::NodeOptions& node) {
               timers::kMaxSnapshotPeriod)
       ->each([&node](const std::string& /*seconds*/) { node.ingest.longest_period = 0s; })
       ->default_str("5, or up to 15 on a large map");
+  // Lets tests meet forecasts on a small map. It is hidden, as such a map gains nothing by them. See
+  // journal/forecasts.md.
+  app.add_option("--forecasts-from", node.ingest.least_segments_for_forecasts)
+      ->envname("KESTREL_FORECASTS_FROM")
+      ->group("");
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
   app.add_option_function<uint32_t>(

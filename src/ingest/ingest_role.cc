@@ -42,7 +42,8 @@ struct IngestRole::Parts {
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
                   Secrets{options.credentials.token, options.previous_secret}, options.voter,
-                  CarLabels{options.car_labels}, options.usual, options.max_memory, options.votes}) {
+                  CarLabels{options.car_labels}, options.usual, options.max_memory, options.votes,
+                  options.least_segments_for_forecasts}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }

@@ -9,6 +9,7 @@
 #include "net/router.h"
 #include "snapshot/service/vote.h"
 #include "snapshot/snapshot.h"
+#include "snapshot/weights/forecast_seals.h"
 #include "store/replica.h"
 #include "traffic/usual_setting.h"
 
@@ -28,6 +29,7 @@ struct IngestOptions {
   Duration snapshot_period = timers::kSnapshotPeriod;
   // As in cluster::DirectoryOptions.
   Duration longest_period = timers::kMaxSnapshotPeriod;
+  size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
   store::Budgets budgets;
   // For the regions that this node adopts.
   int threads = 2;

@@ -54,7 +54,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
             return snapshot::Publisher::Named{status.target, status.foreign};
           },
           [this] { return orders_.may_have_forked(); }, std::bind_front(&Pipeline::complete, this),
-          options.snapshot_period),
+          options.snapshot_period, options.least_segments_for_forecasts),
       adopted_(loop, router, maps, store_, workers, views, options.self_url, options.usual, options.max_memory),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, secrets_, options.cars),
       orders_(loop, router, replica, store_, calendar_, bulletin_, views,

@@ -15,6 +15,7 @@
 #include "snapshot/publishing/publisher.h"
 #include "snapshot/service/switcher.h"
 #include "snapshot/spreading/store_origin.h"
+#include "snapshot/weights/forecast_seals.h"
 
 namespace kestrel::ingest {
 
@@ -31,6 +32,7 @@ struct PipelineOptions {
   std::optional<uint64_t> max_memory;
   // Borrowed. With none, a restart loses the node's vote.
   snapshot::VoteDisk* votes = nullptr;
+  size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.

@@ -72,7 +72,7 @@ void undate_vendors(Stamp before, pb::OverrideTable& table) {
 Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
                      const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
                      OwnPlace own_place, HighestNamed highest_named, MayHaveForked may_have_forked,
-                     FitOverrides fit_overrides, Duration period)
+                     FitOverrides fit_overrides, Duration period, size_t least_segments_for_forecasts)
     : store_(store),
       bulletin_(bulletin),
       calendar_(calendar),
@@ -84,6 +84,7 @@ Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulle
       may_have_forked_(std::move(may_have_forked)),
       fit_overrides_(std::move(fit_overrides)),
       period_(period),
+      least_segments_for_forecasts_(least_segments_for_forecasts),
       bridge_(maps),
       announcer_(loop, bulletin, calendar),
       switcher_(loop, calendar, views, maps, bridge_, fit_overrides_),
@@ -339,7 +340,7 @@ void Publisher::name_forecasts(Snapshot& snapshot) const {
   const Result<Calendar::Now> now = calendar_.now();
   // It is read second, so that a pause in between can only make a forecast count as older.
   const Instant instant = scope_.now();
-  if (level_of(manifest) < kClusterTimeLevel || !map || map->segments().size() < kLeastSegmentsForForecasts ||
+  if (level_of(manifest) < kClusterTimeLevel || !map || map->segments().size() < least_segments_for_forecasts_ ||
       blobs_lost_ || !now || !calendar_.check_agreed()) {
     return manifest.clear_forecasts();
   }

@@ -41,7 +41,7 @@ class Publisher {
   Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
             OwnPlace own_place, HighestNamed highest_named, MayHaveForked may_have_forked, FitOverrides fit_overrides,
-            Duration period);
+            Duration period, size_t least_segments_for_forecasts);
 
   // Tells it of a commit that the local replica has learned of.
   void note_committed(const store::ManifestPtr& stored);
@@ -87,6 +87,7 @@ class Publisher {
   const MayHaveForked may_have_forked_;
   const FitOverrides fit_overrides_;
   const Duration period_;
+  const size_t least_segments_for_forecasts_;
   MapBridge bridge_;
   Announcer announcer_;
   MapSwitcher switcher_;
