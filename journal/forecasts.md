@@ -87,3 +87,16 @@ Most of the rest is towns that such roads cut off, which must be walked whole to
 
 On 2 M segments for each of cars, taxis and motorbikes, at 2,000 calls a second, a matching call took 148, 154 and 151 µs of the answering threads for cars, and 244, 246 and 242 µs with the three in turn.
 So a mixed call is **1.6 times as dear**. It waits for no metric, as each profile has live regions of its own. But it is three searches, and places its pickup three times. That was not changed.
+
+## Where forecasts met other features
+
+`KESTREL_FORECASTS_FROM=0`, or the hidden `--forecasts-from 0`, gives any map forecasts, so any end-to-end test can be run with them. CI does so in `promises.run.metrics` and `profile_departures_test.py`.
+Those runs and a reading of the code found five faults. Each has a test in `Forecasts.*`.
+
+| Fault | Cause | Fix, and other options |
+|---|---|---|
+| After an import had returned, taxis' departures were three times too quick for up to a minute | They get the week by a loan, and only an offer ended a forecast | A new loan ends it within 10 minutes of an offer. Ending it at every loan would make their slots cold each half hour |
+| After a switch, a node could make a slot from the old map's speeds, so that one id had two meanings | It kept a forecast's speeds by their blobs, which count from free flow. A region with no traffic has the same blob on a map that changes only speed limits | The map is part of the name |
+| A departure was unmarked with traffic 20 minutes old | A square that regions share has their newest time, but their forecasts are up to a minute apart | A region that has heard of the square since its forecast goes first. Always taking the oldest would let a region that never hears a square degrade it for good |
+| After an outage, `refuseDegraded` refused departures for up to 65 s longer than calls for now | A region waited for its turn | It announces a new forecast at once if a busy place's feed is back, or its backlog has shrunk by over 65 s. Ending the old one at once would make every slot cold. Thin places do not count, as they come and go all day |
+| At a period of 15 s, an announced forecast could be thrown away, which made its slots cold | An extra snapshot came under 8 s after the announcement, and over 65 s after the last | The announced one takes its place |

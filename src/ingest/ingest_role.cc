@@ -39,11 +39,11 @@ struct IngestRole::Parts {
         disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get())),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
-        pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
-                 {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
-                  Secrets{options.credentials.token, options.previous_secret}, options.voter,
-                  CarLabels{options.car_labels}, options.usual, options.max_memory, options.votes,
-                  options.least_segments_for_forecasts}) {
+        pipeline(
+            pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
+            {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
+             Secrets{options.credentials.token, options.previous_secret}, options.voter, CarLabels{options.car_labels},
+             options.usual, options.max_memory, options.votes, options.least_segments_for_forecasts}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }

@@ -27,6 +27,8 @@ struct Candidate {
   // When its seal was made.
   int64_t silent_ms = 0;
   std::optional<Instant> as_of;
+  // A later seal of its region has a newer time for it.
+  bool is_outdated = false;
 };
 
 void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, const Timeline& timeline,
@@ -37,6 +39,36 @@ void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, cons
     if (!newest || place.undated) continue;
     all.back().as_of = *newest - (timeline.earliest(fixes) - timeline.earliest(fixes - 1ms * place.lag_ms));
   }
+}
+
+// Shows `visit` each place that has a newer time in the later seal, as the earlier one has it and as the later one
+// does. The first is null if the earlier seal lacks it. `places` are the earlier seal's.
+void for_each_heard_since(const pb::Seal& earlier, std::span<Candidate> places, const pb::Seal& later,
+                          const auto& visit) {
+  std::vector<Candidate> since;
+  append_candidates(later, std::nullopt, {}, since);
+  auto then = places.begin();
+  for (const Candidate& now : since) {
+    if (now.place.undated) continue;
+    while (then != places.end() && then->place.square < now.place.square) ++then;
+    if (then == places.end() || then->place.square != now.place.square) {
+      visit(nullptr, now);
+    } else if (then->place.undated ||
+               earlier.fixes_stamp_ms() - then->place.lag_ms < later.fixes_stamp_ms() - now.place.lag_ms) {
+      visit(&*then, now);
+    }
+  }
+}
+
+// The forecast's places are those of `all` from `first` on. Those that it lacks are added, with no time.
+void mark_outdated(const pb::Seal& forecast, const pb::Seal& live, size_t first, std::vector<Candidate>& all) {
+  std::vector<Candidate> lacking;
+  for_each_heard_since(forecast, std::span{all}.subspan(first), live, [&](Candidate* then, const Candidate& now) {
+    if (then == nullptr) then = &lacking.emplace_back(SquareFeed{.square = now.place.square, .undated = true});
+    then->place.usual_drivers = std::max(then->place.usual_drivers, now.place.usual_drivers);
+    then->is_outdated = true;
+  });
+  all.insert(all.end(), lacking.begin(), lacking.end());
 }
 
 // The slot that holds a square, or the free one where it would go. A free slot has key 0, which no square on Earth has.
@@ -50,7 +82,8 @@ auto& slot_of(Slots& slots, Square square) {
 bool prevails(const Candidate& one, const Candidate& other) {
   if (one.place.has_old_jam != other.place.has_old_jam) return one.place.has_old_jam;
   const auto recency = [](const Candidate& of) { return std::tuple{of.as_of, !of.place.undated, -of.silent_ms}; };
-  return one.place.has_old_jam ? recency(one) < recency(other) : recency(one) > recency(other);
+  if (one.place.has_old_jam || (one.is_outdated && other.is_outdated)) return recency(one) < recency(other);
+  return one.is_outdated != other.is_outdated ? one.is_outdated : recency(one) > recency(other);
 }
 
 // Leaves one for each square.
@@ -174,6 +207,17 @@ void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start, S
   set_places(places, start);
 }
 
+bool has_feed_returned(const pb::Seal& earlier, const pb::Seal& later) {
+  std::vector<Candidate> places;
+  append_candidates(earlier, std::nullopt, {}, places);
+  bool has_returned = false;
+  for_each_heard_since(earlier, places, later, [&](const Candidate* then, const Candidate& now) {
+    if (now.place.usual_drivers < SquareFeed::kSeveralDrivers || is_starved(now)) return;
+    has_returned |= then == nullptr || then->place.undated || (is_starved(*then) && !may_be_a_lull(*then));
+  });
+  return has_returned;
+}
+
 std::string Famine::describe() const {
   if (places == 0) return {};
   return fmt::format(
@@ -183,7 +227,7 @@ std::string Famine::describe() const {
 }
 
 PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
-                       Profile profile)
+                       Profile profile, const pb::Manifest* live)
     : timeline_(timeline_of(manifest.timeline())) {
   size_t count = 0;
   for (const pb::Seal& seal : manifest.seals())
@@ -191,8 +235,10 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   std::vector<Candidate> all;
   all.reserve(count);
   for (int region = 0; region < manifest.seals_size(); ++region) {
-    if (profile_of(manifest.seals(region)) == profile)
-      append_candidates(manifest.seals(region), fixes_as_of[region], timeline_, all);
+    if (profile_of(manifest.seals(region)) != profile) continue;
+    const size_t first = all.size();
+    append_candidates(manifest.seals(region), fixes_as_of[region], timeline_, all);
+    if (live != nullptr) mark_outdated(manifest.seals(region), live->seals(region), first, all);
   }
   choose(all);
   const uint32_t busiest = busiest_of(all);

@@ -30,6 +30,9 @@ std::set<Square> squares_in(const google::protobuf::RepeatedField<uint32_t>& ste
 // of a seal from before the cluster's time `resumed` are undated.
 void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start, Stamp resumed = {});
 
+// Whether a place with a feed of its own was starved or undated in the earlier of a region's seals, and no longer is.
+bool has_feed_returned(const pb::Seal& earlier, const pb::Seal& later);
+
 // The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
 struct Famine {
   // For an operator. Empty if no place is starved.
@@ -56,8 +59,10 @@ class PlaceIndex {
 
   PlaceIndex() = default;
   // `fixes_as_of` is the earliest instant of each seal's `fixes_stamp_ms`, by the manifest's timeline.
+  // If the seals are forecasts, they are of different times, and `live` has their regions' newest. A region that has
+  // heard of a square since lacks that traffic, so its time there goes before any newer one of its neighbours.
   PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
-             Profile profile = Profile::kCar);
+             Profile profile = Profile::kCar, const pb::Manifest* live = nullptr);
 
   // Lets vendors' live speeds date the squares that have no old jam, that probes have not dated for ten minutes, and in
   // which no region keeps its probes' speeds. Each seal was made no sooner than its entry in `made`.

@@ -62,7 +62,7 @@ std::optional<Instant> Snapshot::as_of() const {
   return oldest;
 }
 
-void Snapshot::index_places() {
+void Snapshot::index_places(const pb::Manifest* live) {
   overdue = find_overdue(*this);
   std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
   std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
@@ -71,7 +71,7 @@ void Snapshot::index_places() {
                          [](const Freshness& one) { return one.clocks_disagree ? std::nullopt : one.complete_as_of; });
   for (const Profile profile : kProfiles) {
     PlaceIndex& index = profile == Profile::kCar ? places : other_places[profile];
-    index = PlaceIndex{manifest, fixes_as_of, profile};
+    index = PlaceIndex{manifest, fixes_as_of, profile, live};
     index.add_vendors(manifest, complete_as_of, profile);
   }
   if (!manifest.forecasts().empty()) forecasts = std::make_shared<const Snapshot>(as_of_forecasts(*this));

@@ -55,8 +55,9 @@ struct Snapshot {
   size_t regions_sealed_by(std::string_view url) const;
   // The snapshot by whose seals and places an answer is dated, if it uses today's traffic.
   const Snapshot& dating(bool is_in_slot) const { return is_in_slot && forecasts ? *forecasts : *this; }
-  // Fills `places`, `overdue` and `forecasts`. The Bulletin calls it once `freshness` is final.
-  void index_places();
+  // Fills `places`, `overdue` and `forecasts`. The Bulletin calls it once `freshness` is final. `live` is as for
+  // PlaceIndex.
+  void index_places(const pb::Manifest* live = nullptr);
   const PlaceIndex& places_for(Profile profile) const {
     return profile == Profile::kCar ? places : other_places[profile];
   }

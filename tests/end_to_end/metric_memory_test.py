@@ -1,9 +1,10 @@
 """A query node whose --metric-memory is too small for what is asked."""
 
+import re
 import time
 import unittest
 
-from harness import ClusterTest, post
+from harness import ClusterTest, get, post, wait_for
 
 
 class MetricMemory(ClusterTest):
@@ -36,6 +37,23 @@ class RoomForAFewSlots(ClusterTest):
         calls = [{"route": {"points": points, "departUnixMs": tomorrow + slot * 1_800_000}} for slot in range(48)]
         results = self.call("Batch", {"calls": calls})["results"]
         self.assertEqual([list(result) for result in results], [["route"]] * len(calls))
+
+
+class TheFollowingSlot(ClusterTest):
+    query_nodes = 1
+
+    def test_it_is_made_for_matching_calls_that_near_their_slots_end(self):
+        start_ms = (int(time.time()) // 1800 + 1) * 1_800_000
+
+        def bytes_after_a_call(minute):
+            pair = {"sources": self.middles[:1], "targets": self.middles[:1]}
+            self.call("Matrix", pair | {"departUnixMs": start_ms + minute * 60_000})
+            return float(re.search(r"^kestrel_metric_bytes\S* (\S+)", get(self.url + "/metrics")[1], re.M)[1])
+
+        one_slot, until = bytes_after_a_call(5), time.monotonic() + 3
+        wait_for("steady calls", lambda: bytes_after_a_call(5) and time.monotonic() > until)
+        self.assertLess(bytes_after_a_call(5), 1.5 * one_slot)
+        wait_for("the following slot", lambda: bytes_after_a_call(25) > 1.5 * one_slot)
 
 
 if __name__ == "__main__":

@@ -126,5 +126,9 @@ class ProfileDepartures(ClusterTest):
         succeed(*words)
 
 
+class ProfileDeparturesByForecasts(ProfileDepartures):
+    node_flags = (*ProfileDepartures.node_flags, "--forecasts-from", 0)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/random.h"
+#include "query/metrics/metric_blobs.h"
 #include "query/reply/citation.h"
 #include "snapshot/archive/archive.h"
 #include "snapshot/format.h"
@@ -266,6 +267,171 @@ TEST_F(Forecasts, NoneOutlastsARestartOrAStepOfTheCalendar) {
   EXPECT_FALSE(
       has_one_after([&](pb::Manifest& next) { next.mutable_timeline()->set_resumed_stamp_ms(history.now_ms() + 1); }));
   EXPECT_FALSE(has_one_after([](pb::Manifest& next) { next.mutable_seals(0)->set_calendar_lead_ms(to_ms(1h)); }));
+}
+
+// Manifests whose regions all lie in one place.
+class Town {
+ public:
+  explicit Town(const map::Map& map) : map_(map) {
+    manifest.set_version(kManifestVersion);
+    for (size_t region = 0; region < map.regions().size(); ++region) manifest.add_seals();
+  }
+
+  // With no `place`, no region has ever heard of it.
+  void publish(Duration pause, std::optional<SquareFeed> place = {}, Duration backlog = 0s) {
+    now_ms += to_ms(pause);
+    manifest.set_id(manifest.id() + 1);
+    for (pb::Seal& seal : *manifest.mutable_seals()) {
+      seal.set_made_unix_ms(now_ms);
+      seal.set_fixes_stamp_ms(now_ms);
+      set_places({place ? &*place : nullptr, place ? 1U : 0U}, seal);
+    }
+    backlog_ = backlog;
+    const std::optional complete = stamp_from_ms(now_ms - to_ms(backlog));
+    advance_forecasts(map_, manifest, stamp_from_ms(now_ms), std::vector(map_.regions().size(), complete));
+  }
+
+  v1::Snapshot departure_in(RegionId region) const {
+    const Instant now = History::instant_at(now_ms);
+    Snapshot snapshot{.manifest = manifest};
+    for (int index = 0; index < manifest.seals_size(); ++index) snapshot.freshness.add({now - backlog_, now});
+    snapshot.index_places();
+    v1::Snapshot citation;
+    query::cite(snapshot, {.regions = {&region, 1}, .points = {&kPoint, 1}, .slot = TimeSlot::at(now_ms)}, now,
+                kDegradedAfter, citation);
+    return citation;
+  }
+  SnapshotId origin_in(RegionId region) const { return forecast_of(manifest, region)->snapshot(); }
+
+  static inline const Coordinate kPoint = Coordinate::from_degrees(10, 45);
+  pb::Manifest manifest;
+  int64_t now_ms = kFirstMs;
+
+ private:
+  const map::Map& map_;
+  Duration backlog_{0};
+};
+
+// The place is silent for 20 minutes, undated or unheard of, or its regions have a backlog of that long.
+enum class Outage { kSilence, kRestart, kNoFeed, kBacklog };
+
+void go_through(Outage outage, uint32_t drivers, int rounds, Town& town) {
+  SquareFeed place{Square::at(Town::kPoint), outage == Outage::kSilence ? to_ms(20min) : 0, outage == Outage::kRestart,
+                   drivers, 30};
+  for (int round = 0; round < rounds; ++round)
+    town.publish(5s, outage == Outage::kNoFeed ? std::nullopt : std::optional{place},
+                 outage == Outage::kBacklog ? 20min : 0min);
+}
+
+TEST_F(Forecasts, ARegionThatLacksAPlacesFeedIsNotDatedByItsNeighbour) {
+  const map::Map map = map::Map::open(temp_ / "grid.map");
+  int beside_newer = 0;
+  for (const Outage outage : {Outage::kSilence, Outage::kRestart, Outage::kNoFeed}) {
+    Town town{map};
+    go_through(outage, 3, 20, town);
+    const SnapshotId last_without = town.manifest.id();
+    for (int round = 0; round < 13; ++round) {
+      town.publish(5s, SquareFeed{Square::at(Town::kPoint), 0, false, 3, 30});
+      size_t lacking = 0;
+      for (const RegionId region : map.regions()) {
+        if (town.origin_in(region) > last_without) continue;
+        ASSERT_TRUE(town.departure_in(region).degraded()) << "outage " << static_cast<int>(outage);
+        ++lacking;
+      }
+      beside_newer += lacking > 0 && lacking < map.regions().size() ? 1 : 0;
+    }
+    for (const RegionId region : map.regions()) EXPECT_EQ(town.departure_in(region).degraded_reason(), "");
+  }
+  EXPECT_GT(beside_newer, 10);
+}
+
+TEST_F(Forecasts, DeparturesRecoverWithinFifteenSecondsOfCallsForNow) {
+  const map::Map map = map::Map::open(temp_ / "grid.map");
+  for (const Outage outage : {Outage::kSilence, Outage::kRestart, Outage::kNoFeed, Outage::kBacklog}) {
+    for (int rounds = 20; rounds < 29; ++rounds) {
+      Town town{map};
+      go_through(outage, 100, rounds, town);
+      for (int round = 0; round < 4; ++round) town.publish(5s, SquareFeed{Square::at(Town::kPoint), 0, false, 100, 30});
+      for (const RegionId region : map.regions())
+        ASSERT_EQ(town.departure_in(region).degraded_reason(), "") << "outage " << static_cast<int>(outage);
+    }
+  }
+}
+
+TEST_F(Forecasts, ADepartureIsAsOldAsTheBatchesThatItsForecastLacks) {
+  const map::Map map = map::Map::open(temp_ / "grid.map");
+  Town town{map};
+  for (int round = 0; round < 20; ++round) {
+    town.publish(5s, SquareFeed{Square::at(Town::kPoint), 0, false, 100, 30}, 10s);
+    const auto lag_ms = (town.manifest.id() - town.origin_in(RegionId{0})) * 5000;
+    EXPECT_GE(town.departure_in(RegionId{0}).age_ms(), lag_ms + 10'000);
+  }
+}
+
+// Late seals bring such an extra snapshot.
+TEST_F(Forecasts, OneThatIsAnnouncedServesThoughASnapshotComesSoonAfterTheLongestRest) {
+  const map::Map map = map::Map::open(temp_ / "grid.map");
+  Town town{map};
+  // The first region's turn begins then.
+  town.publish(30s);
+  for (const Duration pause : {14'900ms, 14'900ms, 14'900ms, 14'900ms}) town.publish(pause);
+  const SnapshotId announced = town.manifest.forecasts(0).next().snapshot();
+  ASSERT_EQ(announced, town.manifest.id());
+  town.publish(6s);
+  EXPECT_EQ(town.origin_in(RegionId{0}), announced);
+}
+
+TEST_F(Forecasts, OnlyALoanThatFollowsAnImportEndsOne) {
+  const map::Map map = map::Map::open(temp_ / "grid.map");
+  Town town{map};
+  const auto ends_with_loan = [&](uint64_t loan) {
+    town.manifest.mutable_seals(0)->mutable_week()->set_loan(loan);
+    town.publish(1s);
+    return town.origin_in(RegionId{0}) == town.manifest.id();
+  };
+  town.manifest.add_week_offers();
+  town.publish(1s);
+  town.manifest.clear_week_offers();
+  town.publish(2min);
+  EXPECT_TRUE(ends_with_loan(1));
+  EXPECT_TRUE(ends_with_loan(2));
+  town.publish(30min);
+  EXPECT_FALSE(ends_with_loan(3));
+}
+
+// A region with no traffic has the same blob on a map that changes only speed limits.
+TEST_F(Forecasts, TheSpeedsThatANodeKeepsAreOfTheirOwnMap) {
+  const map::Map map = test::make_map(test::grid_network(3, 3));
+  const std::vector free_flow(map.segments().size(), map::Speed::from_kmh(36));
+  const auto costs = customize(std::make_shared<const overlay::RegionLayout>(map, RegionId{0}), std::span{free_flow});
+  const auto top = customize(std::make_shared<const overlay::TopLayout>(map),
+                             overlay::Borders(1, std::make_shared<const overlay::BorderCosts>(border_costs(*costs))));
+  query::Shelf shelf;
+  const auto stage = [&](SnapshotId id, const std::string& map_id, store::BlobHash live) {
+    const auto snapshot = std::make_shared<Snapshot>();
+    snapshot->manifest.set_id(id);
+    snapshot->manifest.add_seals()->set_speeds(live);
+    snapshot->manifest.add_forecasts()->mutable_current()->mutable_seal()->set_speeds(1);
+    query::Staged staged{.snapshot = snapshot, .map_key = key_of_map(map_id)};
+    staged.costs.top = top;
+    staged.costs.regions.add(costs);
+    staged.speeds.add(std::make_shared<const RegionSpeeds>());
+    shelf.put(std::make_shared<const query::Staged>(std::move(staged)));
+    return shelf.newest();
+  };
+  stage(1, "0123456789abcdef", 1);
+  const query::StagedPtr switched = stage(2, "fedcba9876543210", 1);
+  const query::StagedPtr with_traffic = stage(3, "fedcba9876543210", 2);
+
+  net::LoopThread thread{"feed"};
+  Feed feed{thread.loop(), {}};
+  feed.cancel();
+  query::MetricBlobs blobs{shelf, feed};
+  blobs.follow_shelf();
+  const auto today = [&] { return blobs.today(*with_traffic, RegionId{0}, {.slot = TimeSlot{0}}).value_or(nullptr); };
+  for (int tries = 0; !today() && tries < 6000; ++tries) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(today(), switched->speeds[RegionId{0}]);
+  thread.stop();
 }
 
 }  // namespace

@@ -151,6 +151,7 @@ TEST_F(MetricCacheTest, OnlyNearSlotsAndKeptMetricsMayPassTheBudget) {
   for (int slot = 0; slot < 3; ++slot) add_to_roomy(key_of(slot).metric);
   EXPECT_EQ(roomy.bytes_alive(), kPartBytes);
   for (const MetricId& metric : {kept, MetricId{.slot = TimeSlot{0}}}) add_to_roomy(metric);
+  EXPECT_EQ(roomy.bytes_alive(), 3 * kPartBytes);
   for (int slot = 3; slot < 6; ++slot) add_to_roomy(key_of(slot).metric);
   EXPECT_EQ(roomy.bytes_alive(), 3 * kPartBytes);
 }

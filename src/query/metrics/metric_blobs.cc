@@ -44,8 +44,8 @@ Result<MetricBlobs::SpeedsPtr> MetricBlobs::today(const Staged& live, RegionId r
 // A forecast's speeds were the live ones when it was first named, so only a node that missed that snapshot reads blobs.
 Result<MetricBlobs::SpeedsPtr> MetricBlobs::speeds_of(const Staged& staged, RegionId region,
                                                       const snapshot::pb::Seal& seal) const {
-  const SpeedsName name{region, snapshot::speed_blobs(seal)};
-  if (name.second == snapshot::speed_blobs(staged.snapshot->seal(region))) return staged.speeds[region];
+  if (snapshot::speed_blobs(seal) == snapshot::speed_blobs(staged.snapshot->seal(region))) return staged.speeds[region];
+  const SpeedsName name{staged.map_key, region, snapshot::speed_blobs(seal)};
   if (const std::scoped_lock lock{mutex_}; forecasts_.contains(name)) return forecasts_.at(name);
   const auto fetch = [&](store::BlobHash hash) { return feed_.blob(hash, region); };
   return snapshot::read_speeds(staged.costs.map(), region, seal, fetch).map([](snapshot::RegionSpeeds speeds) {
@@ -57,7 +57,7 @@ void MetricBlobs::keep_forecasts(std::span<const StagedPtr> snapshots) {
   std::set<SpeedsName> wanted;
   bool is_silent = false;
   const auto keep = [&](const Staged& staged, RegionId region, const snapshot::pb::Seal& seal) {
-    const SpeedsName name{region, snapshot::speed_blobs(seal)};
+    const SpeedsName name{staged.map_key, region, snapshot::speed_blobs(seal)};
     if (!wanted.insert(name).second || is_silent) return;
     const Result<SpeedsPtr> speeds = speeds_of(staged, region, seal);
     is_silent = !speeds && is_silence(speeds.error().code);

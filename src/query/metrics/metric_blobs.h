@@ -28,8 +28,8 @@ class MetricBlobs {
   Result<SpeedsPtr> today(const Staged& live, RegionId region, const MetricId& metric) const;
 
  private:
-  // A region, and the blobs that give its speeds.
-  using SpeedsName = std::pair<RegionId, std::vector<store::BlobHash>>;
+  // A region, and the blobs that give its speeds. Those count from free flow, so they mean other speeds on another map.
+  using SpeedsName = std::tuple<MapKey, RegionId, std::vector<store::BlobHash>>;
 
   void fetch_wanted();
   void keep_forecasts(std::span<const StagedPtr> snapshots);

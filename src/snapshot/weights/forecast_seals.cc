@@ -13,6 +13,8 @@ namespace {
 
 // A smaller change of the calendar's lead is a clock's drift.
 constexpr Duration kLeastCalendarStep = 5s;
+// Taxis and motorbikes take on the cars' week some time after an import. Later loans bring only the last half hour.
+constexpr Duration kImportIsBorrowedWithin = 10min;
 
 Stamp taken_at(const pb::Forecast& forecast) { return stamp_from_ms(forecast.taken_stamp_ms()); }
 
@@ -45,12 +47,19 @@ pb::Seal cut_to_slots(pb::Seal seal, const std::set<store::BlobHash>& that_set_s
 }
 
 // An import, a reset or a loss of the week must show at once, and no age can be counted across a restart.
-bool may_stand_for(const pb::Forecast& forecast, const pb::Seal& seal, Stamp now, Stamp resumed) {
+bool may_stand_for(const pb::Forecast& forecast, const pb::Seal& seal, Stamp now, Stamp resumed, Stamp offered) {
   const pb::Week& then = forecast.seal().week();
+  if (then.loan() != seal.week().loan() && now - offered <= kImportIsBorrowedWithin) return false;
   return now - taken_at(forecast) <= kMostForecastLag && made_at(forecast.seal()) >= resumed &&
          std::abs(seal.calendar_lead_ms() - forecast.seal().calendar_lead_ms()) < to_ms(kLeastCalendarStep) &&
          std::ranges::equal(then.offers(), seal.week().offers()) && then.losses() == seal.week().losses() &&
          is_damaged(then) == is_damaged(seal.week());
+}
+
+// Departures would otherwise stay degraded until the region's turn, though its feed or its owner is back.
+bool is_from_an_outage(const pb::Forecast& forecast, const pb::Seal& seal, Stamp complete) {
+  return complete - stamp_from_ms(forecast.complete_stamp_ms()) > kMostForecastLag ||
+         has_feed_returned(forecast.seal(), seal);
 }
 
 }  // namespace
@@ -84,15 +93,25 @@ void advance_forecasts(const map::Map& map, pb::Manifest& manifest, Stamp now,
       forecast.set_taken_stamp_ms(to_ms(now));
       forecast.set_complete_stamp_ms(to_ms(*complete[index]));
     };
-    if (own.has_next() && now - taken_at(own.next()) >= kForecastNotice) own.set_allocated_current(own.release_next());
-    if (!own.has_current() || !may_stand_for(own.current(), seal, now, resumed)) {
-      own.Clear();
+    if (!manifest.week_offers().empty()) own.set_offered_stamp_ms(to_ms(now));
+    const auto has_good_one = [&] {
+      return own.has_current() &&
+             may_stand_for(own.current(), seal, now, resumed, stamp_from_ms(own.offered_stamp_ms()));
+    };
+    // Short notice is better than none.
+    if (own.has_next() && (now - taken_at(own.next()) >= kForecastNotice || !has_good_one()))
+      own.set_allocated_current(own.release_next());
+    if (!has_good_one()) {
+      own.clear_current();
+      own.clear_lag_ms();
       if (complete[index]) take(*own.mutable_current());
       continue;
     }
     if (complete[index] && !own.has_next() &&
-        turn_at(now, map, region) != turn_at(taken_at(own.current()), map, region))
+        (turn_at(now, map, region) != turn_at(taken_at(own.current()), map, region) ||
+         is_from_an_outage(own.current(), seal, *complete[index]))) {
       take(*own.mutable_next());
+    }
     // The seal cannot be complete beyond the present.
     own.set_lag_ms(std::max<int64_t>(to_ms(now) - own.current().complete_stamp_ms(), 0));
   }
@@ -135,7 +154,7 @@ Snapshot as_of_forecasts(const Snapshot& snapshot) {
     if (seal.fixes_stamp_ms() == 0) freshness.fixes_as_of.reset();
     if (freshness.fixes_as_of) *freshness.fixes_as_of -= fixes_of(snapshot.seal(region)) - fixes_of(seal);
   }
-  then.index_places();
+  then.index_places(&snapshot.manifest);
   return then;
 }
 
