@@ -199,6 +199,9 @@ class Story(Record):
         self.add("three metrics", "by-metric", 310, closed=[True, True, True])
         self.answer("taxi lacking", "borrowed", 207, mark=0, street=0, ms=FREE_FLOW_MS, age=8000)
         self.answer("taxi later", "borrowed", 281, mark=0, street=0, ms=JAM_MS)
+        self.answer("departure lacking", "foreseen", 251, mark=0, street=0, ms=FREE_FLOW_MS, **MARKED)
+        self.answer("departure early", "foreseen", 217, mark=0, street=0, ms=FREE_FLOW_MS, age=18_000)
+        self.answer("departure later", "foreseen", 282, mark=0, street=0, ms=JAM_MS)
 
     def named_callers(self):
         self.call("dispatch", 171, client="dispatch-q0")
@@ -264,6 +267,8 @@ FLAWS = [
     ("H3", ["vendor 520"], dict(vendors=None)),
     ("P1", ["fleet"], dict(alone=[1, 3])),
     ("P2", ["profile 520"], dict(shows=False)),
+    ("D11", ["departure early"], dict(age=16_000)),
+    ("D11", ["departure later"], dict(ms=FREE_FLOW_MS, **MARKED)),
     ("P3", ["taxi lacking"], dict(age=6000)),
     ("P3", ["taxi later"], dict(ms=FREE_FLOW_MS, **MARKED)),
     ("C2", ["python"], FAIL),

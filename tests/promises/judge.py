@@ -14,7 +14,7 @@ LASTING = 15  # seconds of nothing but misses, which no slow machine explains
 # Time limits that a moment's stall of the machine does not explain.
 IN_SECONDS = "B3 B13 L6 L15 M3 N8 R2 R3 S8".split()
 # The events that are replies to queries, and to any call.
-QUERIES = "call", "look", "register", "visit", "site", "sight", "survey", "journey", "borrowed"
+QUERIES = "call", "look", "register", "visit", "site", "sight", "survey", "journey", "borrowed", "foreseen"
 REPLIES = *QUERIES, "receipt", "change", "entry", "list", "closing"
 
 

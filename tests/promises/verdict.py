@@ -9,7 +9,7 @@ from rules import answers, metrics, named, overrides, service, traffic, trips
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
 RULES += [traffic.ages, traffic.feeds, traffic.standstills, traffic.marked_batches]
-RULES += [traffic.gateways, traffic.borrowed_jams, trips.journeys, trips.closures_by_metric]
+RULES += [traffic.gateways, traffic.borrowed_jams, traffic.foreseen_jams, trips.journeys, trips.closures_by_metric]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
 RULES += [named.shares, named.tokens]

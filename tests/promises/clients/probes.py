@@ -30,6 +30,10 @@ def look(roamer, where, floor=0, **more):
         note(
             "borrowed", node, other, floor=floor or None, ms=other.ms[0] if other.ok else None, profile=profile, **more
         )
+    if WORLD.get("has_profiles") and "mark" in more and not more.get("before"):
+        terms = {"minSnapshot": str(floor), "departUnixMs": int(time.time() * 1000)}
+        node, soon = roamer.call("Matrix", along(where) | terms)
+        note("foreseen", node, soon, floor=floor or None, ms=soon.ms[0] if soon.ok else None, **more)
     return r
 
 

@@ -8,7 +8,7 @@ from rules.traffic import JAMMED
 CODES = {404: "not_found", 429: "resource_exhausted", 503: "unavailable", 504: "deadline_exceeded"}
 IN_EVERY_RUN = "A1 A8 B1 B2 B4 B5 B7 B9 B12 C2 E6 L5 L6 N1 N2 N5 O1 O4 O10 S2 S12 X1".split()
 IN_SOME_RUNS = {
-    "has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(),
+    "has_profiles": "D1 D2 D3 D4 D5 D11 H1 H2 H3 P1 P2".split(),
     "has_old_weeks": "D4 H1 H7 M2".split(),
     "gateways": "A12 S17".split(),
 }
@@ -251,6 +251,7 @@ def meaningful(judge):
     world = record.run.world or {}
     is_asked = {"sight": "yard" in world, "survey": "gateways" in world, "journey": record.run.trips}
     is_asked["borrowed"] = record.run.trips and world.get("has_profiles")
+    is_asked["foreseen"] = world.get("has_profiles")
     for kind in [kind for kind in (*QUERIES, "push") if is_asked.get(kind, True)]:
         good, calls = sum(x.status == 200 for x in record.events[kind]), len(record.events[kind])
         judge.holds("check", good > calls / 4, whole, f"only {good} of {calls} of the kind {kind} succeeded")

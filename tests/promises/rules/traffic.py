@@ -6,6 +6,8 @@ from world import CLEAN_MS, FREE_FLOW_MS, GATEWAYS, TOWNS
 
 # The brief's two minutes and ten minutes. No slow machine excuses a miss of either.
 FRESH, STALE = 120, 600
+# The most by which a forecast is older than its snapshot.
+FORECAST_LAG = 65
 # A jam must gain half of its delay, or 60 s. A marked batch's cars prove a delay of 124 s.
 JAMMED = FREE_FLOW_MS + 60_000
 # The floor gives a street 60 s of delay, and a look drives nine tenths of the street.
@@ -80,19 +82,33 @@ def gateways(judge):
             judge.timely("A12", not a.degraded, a, "its own feed is whole", ample=True)
 
 
-def borrowed_jams(judge):
-    """Taxis and motorbikes get the cars' jam under the same snapshot or the next, and their ages own up to a lag."""
+def later_looks(judge, kind, id):
+    """Judges the ages of that kind of look at a marked batch's street. Gives each, with the push, the first look for
+    now that showed the jam, and the reason for a failure."""
     pushes, first = {p.mark: p for p in judge.record.of("push") if p.receipt and not p.lone}, {}
-    ids = sorted({a.id for a in judge.answers})
     for x in sorted((a for a in judge.answers if a.e == "look" and not a.before and shows(a)), key=lambda a: a.id):
         first.setdefault((x.mark, x.street), x)
-    for x in (a for a in judge.answers if a.e == "borrowed" and not a.before):
+    for x in (a for a in judge.answers if a.e == kind and not a.before):
         if (push := pushes.get(x.mark)) and (shown := first.get((x.mark, x.street))) and x.t1 < push.t0 + 240:
             why = f"it lacks a batch of {x.t0 - push.t1:.1f} s before, which cars had under {shown.id}"
             is_honest = x.degraded or x.age + 5 >= (x.t0 - push.t1) * 998
-            judge.holds("P3", x.ms > CLEAN_MS or is_honest, x, why)
-            if ids.index(x.id) > ids.index(shown.id) + 1 and judge.state(push.t0, x.t1).calm:
-                judge.timely("P3", x.ms > CLEAN_MS, x, why)
+            judge.holds(id, x.ms > CLEAN_MS or is_honest, x, why)
+            yield x, push, shown, why
+
+
+def borrowed_jams(judge):
+    """Taxis and motorbikes get the cars' jam under the same snapshot or the next, and their ages own up to a lag."""
+    ids = sorted({a.id for a in judge.answers})
+    for x, push, shown, why in later_looks(judge, "borrowed", "P3"):
+        if ids.index(x.id) > ids.index(shown.id) + 1 and judge.state(push.t0, x.t1).calm:
+            judge.timely("P3", x.ms > CLEAN_MS, x, why)
+
+
+def foreseen_jams(judge):
+    """A departure gets the jam at most a forecast's lag after calls for now, and its age owns up to that."""
+    for x, push, shown, why in later_looks(judge, "foreseen", "D11"):
+        if x.t0 > shown.t1 + FORECAST_LAG and judge.state(push.t0, x.t1).calm:
+            judge.timely("D11", x.ms > CLEAN_MS, x, why, ample=True)
 
 
 def standstills(judge):
