@@ -16,6 +16,7 @@ install(DIRECTORY deploy/prometheus deploy/grafana deploy/haproxy deploy/nginx d
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(FILES clients/python/pyproject.toml DESTINATION share/kestrel/clients/python)
 install(DIRECTORY clients/python/kestrel_client DESTINATION share/kestrel/clients/python PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY examples DESTINATION share/kestrel PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY clients/go clients/java DESTINATION share/kestrel/clients)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/kestrel)

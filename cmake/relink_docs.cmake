@@ -5,6 +5,7 @@ file(GLOB_RECURSE pages ${manual}/*.md)
 foreach(page IN LISTS pages)
   file(READ ${page} text)
   string(REPLACE "](../proto/" "](../../../kestrel/proto/" text "${text}")
+  string(REPLACE "](../examples/" "](../../../kestrel/examples/" text "${text}")
   string(REPLACE "src/import/world/README.md)" "licenses/world)" text "${text}")
   string(REGEX REPLACE "\\[([^][]+)\\]\\((\\.\\./)?((bench|experiments|journal|src|tests)/[^)#]*)[^)]*\\)"
                        "\\1 (`\\3` in the source)" text "${text}")

@@ -29,6 +29,7 @@ net::Headers headers_of(const v1::Snapshot& snapshot, net::Headers others = {}) 
 // What all of its results' snapshots have in common.
 v1::Snapshot snapshot_of(const v1::BatchResponse& batch) {
   const auto lacks_lease = [](const v1::BatchResult& result) {
+    if (result.has_navigate()) return result.navigate().snapshot().no_lease();
     if (!result.has_error()) return result.matrix().snapshot().no_lease() || result.route().snapshot().no_lease();
     return client::detail_of<v1::Snapshot>(client::error_in(result.error())).value_or(v1::Snapshot{}).no_lease();
   };

@@ -30,7 +30,7 @@ constexpr Duration kLongestBridgedGap = 2s;
 constexpr Duration kFirstLeasePatience = 1s;
 constexpr Duration kFirstLeasePause = 2ms;
 // By the numbers that they are counted under.
-constexpr std::array kBatchedPaths{client::kMatrix.path, client::kRoute.path};
+constexpr std::array kBatchedPaths{client::kMatrix.path, client::kRoute.path, client::kNavigate.path};
 
 constexpr std::string_view kUnsure = "this node cannot be sure which snapshot is in service, for lack of a lease";
 
@@ -58,6 +58,7 @@ bool mark_no_lease(v1::BatchResponse& batch) {
   for (v1::BatchResult& result : *batch.mutable_results()) {
     if (result.has_matrix()) is_marked |= mark_no_lease(*result.mutable_matrix());
     if (result.has_route()) is_marked |= mark_no_lease(*result.mutable_route());
+    if (result.has_navigate()) is_marked |= mark_no_lease(*result.mutable_navigate());
     if (!result.has_error()) continue;
     Error failure = client::error_in(result.error());
     is_marked |= mark_no_lease(failure);
@@ -323,7 +324,7 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
     const Served& served = served_now(own);
     if (queries_ != nullptr && urgency == client::Urgency::kOrdinary && served.map) {
       effort.yields = true;
-      effort.work = client::work_of(request);
+      if (!client::has_dwells(request)) effort.work = client::work_of(request);
       effort.floor = request.min_snapshot();
       replicas.also = client::far_region(client::grid_for(served.map->region_grids(), request), request);
     }
@@ -387,7 +388,8 @@ void Front::count(const net::Exchange& exchange, const v1::BatchRequest& batch,
       if (code == Code::kAborted) continue;  // It comes again, alone.
       status = status_of(code);
     }
-    counter.count(batch.calls(call).has_route() ? 1 : 0, status, took, &exchange.caller());
+    const v1::BatchCall& own = batch.calls(call);
+    counter.count(own.has_navigate() ? 2 : int{own.has_route()}, status, took, &exchange.caller());
   }
 }
 

@@ -22,6 +22,10 @@ void set_result(Result<v1::RouteResponse>&& answer, v1::BatchResult& result) {
   answer ? result.mutable_route()->Swap(&*answer) : set_result(answer.error(), result);
 }
 
+void set_result(Result<v1::NavigateResponse>&& answer, v1::BatchResult& result) {
+  answer ? result.mutable_navigate()->Swap(&*answer) : set_result(answer.error(), result);
+}
+
 Error error_in(const v1::CallError& wire) {
   Error failure{code_named(wire.code()), wire.message()};
   for (const v1::CallError::Detail& detail : wire.details()) failure.details.push_back({detail.type(), detail.value()});

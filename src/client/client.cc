@@ -166,7 +166,7 @@ struct Client::State {
     effort.is_long = urgency != Urgency::kBulk && is_long(request);
     effort.floor = request.min_snapshot();
     if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
-      if (urgency != Urgency::kBulk && !options.json) effort.work = work_of(request);
+      if (urgency != Urgency::kBulk && !options.json && !has_dwells(request)) effort.work = work_of(request);
     }
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       auto accept = [this, &worker, least = request.min_snapshot(), refusals = refusals_of(request),

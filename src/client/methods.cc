@@ -30,7 +30,18 @@ uint32_t trails_in(const v1::MatrixRequest& request) {
   return trails_in(request.sources()) + trails_in(request.targets());
 }
 
+bool has_dwell(const v1::Point& point) { return point.dwell_ms() != 0; }
+
+uint32_t work_in_batch(const v1::NavigateRequest& request) { return 12 * (1 + request.stops_size()); }
+uint32_t work_in_batch(const auto& request) { return work_of(request); }
+
 }  // namespace
+
+bool has_dwells(const v1::RouteRequest& request) { return std::ranges::any_of(request.points(), has_dwell); }
+bool has_dwells(const v1::NavigateRequest& request) {
+  return has_dwell(request.position()) || has_dwell(request.destination()) ||
+         std::ranges::any_of(request.stops(), has_dwell);
+}
 
 bool may_wait_for_costs(const v1::BatchRequest& request) {
   return std::any_of(request.calls().begin(), request.calls().end(), [](const v1::BatchCall& call) {
@@ -57,7 +68,7 @@ uint32_t work_of(const v1::RouteRequest& request) {
 uint32_t work_of(const v1::BatchRequest& request) {
   uint32_t work = 0;
   for (const v1::BatchCall& call : request.calls()) {
-    work += with_request(call, [](const auto& one) { return is_bulk(one) ? kMostQuickWork + 1 : work_of(one); });
+    work += with_request(call, [](const auto& one) { return is_bulk(one) ? kMostQuickWork + 1 : work_in_batch(one); });
     if (work > kMostQuickWork) break;
   }
   return work;

@@ -47,8 +47,13 @@ constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 // On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
 constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
 
+// Whether a call is a tour, each of whose legs has a metric of its own. The dwells of a matrix's `via` make none.
+bool has_dwells(const v1::RouteRequest& request);
+bool has_dwells(const v1::NavigateRequest& request);
+bool has_dwells(const auto& /*request*/) { return false; }
+
 // Whether a node may have to customize a metric for a call.
-bool may_wait_for_costs(const auto& request) { return !asks_for_live_costs(request); }
+bool may_wait_for_costs(const auto& request) { return !asks_for_live_costs(request) || has_dwells(request); }
 bool may_wait_for_costs(const v1::BatchRequest& request);
 
 // The points in all its sources' `via`.

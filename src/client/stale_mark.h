@@ -54,6 +54,8 @@ inline void mark_if_stale(Result<v1::BatchResponse>& batch, SnapshotId newest_kn
       mark(Result<v1::RouteResponse>{tl::unexpected{error_in(result.error())}});
     } else if (result.has_route()) {
       mark(Result<v1::RouteResponse>{std::move(*result.mutable_route())});
+    } else if (result.has_navigate()) {
+      mark(Result<v1::NavigateResponse>{std::move(*result.mutable_navigate())});
     } else {
       mark(Result<v1::MatrixResponse>{std::move(*result.mutable_matrix())});
     }

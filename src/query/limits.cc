@@ -44,8 +44,9 @@ Result<> check_is_plain(std::string_view field, const v1::Point& point, bool may
                  point.via().empty() ? "a profile of its own" : "a via");
   }
   if (point.dwell_ms() <= (may_dwell ? kMaxDwellMs : 0)) return {};
-  return may_dwell ? error(Code::kInvalidArgument, "{}: dwellMs {} exceeds a day", field, point.dwell_ms())
-                   : error(Code::kInvalidArgument, "{}: only a point of a via may have dwellMs", field);
+  return may_dwell
+             ? error(Code::kInvalidArgument, "{}: dwellMs {} exceeds a day", field, point.dwell_ms())
+             : error(Code::kInvalidArgument, "{}: only a point of a via, a Route or Navigate may have dwellMs", field);
 }
 
 Result<> check_are_plain(std::string_view field, const Points& points, bool may_dwell = false) {
@@ -63,7 +64,7 @@ Result<> check_sources(const Points& sources) {
     if (const Result<Profile> own = parse_profile(source.profile()); !own)
       return error(Code::kInvalidArgument, "sources[{}].{}", i, own.error().message);
     if (source.dwell_ms() != 0)
-      return error(Code::kInvalidArgument, "sources[{}]: only a point of a via may have dwellMs", i);
+      return error(Code::kInvalidArgument, "sources[{}]: in a matrix, only a point of a via may have dwellMs", i);
     if (source.via_size() > kMaxViaOfSource)
       return error(Code::kInvalidArgument, "sources[{}].via: has {} points, and may have {}", i, source.via_size(),
                    kMaxViaOfSource);
@@ -75,8 +76,8 @@ Result<> check_sources(const Points& sources) {
   return error(Code::kInvalidArgument, "a matrix with {} points in via exceeds {}; split it", all_via, kMaxViaOfMatrix);
 }
 
-Result<> check_point(std::string_view field, bool given, const v1::Point& point) {
-  if (given && client::is_sound(point)) return check_is_plain(field, point);
+Result<> check_point(std::string_view field, bool given, const v1::Point& point, bool may_dwell = false) {
+  if (given && client::is_sound(point)) return check_is_plain(field, point, may_dwell);
   return error(Code::kInvalidArgument, "{}: {}", field, given ? problem_with(point) : "is missing");
 }
 
@@ -153,7 +154,9 @@ Result<> check_request(const v1::RouteRequest& request) {
     return error(Code::kInvalidArgument, "alternatives: are only for a route of two points");
   const int most = request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints;
   if (Result<> counted = check_count("points", points, 2, most); !counted) return counted;
-  if (Result<> sound = check_are_plain("points", points); !sound) return sound;
+  if (Result<> sound = check_are_plain("points", points, true); !sound) return sound;
+  if ((request.alternatives() > 0 || request.arrive_unix_ms() != 0) && client::has_dwells(request))
+    return error(Code::kInvalidArgument, "a route with dwellMs may have neither alternatives nor arriveUnixMs");
   for (int i = 0; i < points.size(); ++i) {
     if (!client::is_sound(points[i]))
       return error(Code::kInvalidArgument, "points[{}]: {}", i, problem_with(points[i]));
@@ -168,7 +171,7 @@ Result<> check_request(const v1::BatchRequest& request) {
   for (const v1::BatchCall& call : request.calls()) {
     const int64_t sources = call.matrix().sources_size();
     const int64_t targets = call.matrix().targets_size();
-    const int stops = call.route().points_size();
+    const int stops = call.has_navigate() ? call.navigate().stops_size() + 2 : call.route().points_size();
     const bool fails_alone =
         sources * targets > kMaxMatrixPairs || std::max(sources, targets) > kMaxMatrixSide || stops > kMaxRoutePoints;
     if (fails_alone) continue;
@@ -212,15 +215,15 @@ Result<> check_request(const v1::IsochroneRequest& request) {
 Result<> check_request(const v1::NavigateRequest& request) {
   if (Result<> counted = check_count("stops", request.stops(), 0, kMaxRoutePoints - 2); !counted) return counted;
   for (int i = 0; i < request.stops_size(); ++i) {
-    if (Result<> sound = check_point(fmt::format("stops[{}]", i), true, request.stops(i)); !sound) return sound;
+    if (Result<> sound = check_point(fmt::format("stops[{}]", i), true, request.stops(i), true); !sound) return sound;
   }
   if (request.segments().empty() || request.segments_size() > kMaxRouteSegments || request.map().empty()) {
     return error(Code::kInvalidArgument, "give the route's 1 to {} `segments`, and its snapshot's `map`",
                  kMaxRouteSegments);
   }
   if (Result<> known = check_metric(request); !known) return known;
-  return check_point("position", request.has_position(), request.position()).and_then([&] {
-    return check_point("destination", request.has_destination(), request.destination());
+  return check_point("position", request.has_position(), request.position(), true).and_then([&] {
+    return check_point("destination", request.has_destination(), request.destination(), true);
   });
 }
 

@@ -75,7 +75,7 @@ class Clients(ClusterTest):
         planned = route.progress.token
         advice = client.navigate(here, here, route, stops=[there], with_range=True)
         self.assertEqual((advice.problem, advice.change_route, len(advice.legs)), ("", False, 2))
-        self.assertAlmostEqual(sum(advice.legs), route.duration)
+        self.assertAlmostEqual(sum(leg.duration for leg in advice.legs), route.duration)
         self.assertLess(advice.low, advice.high)
         rest = route.without_first(advice.segments_passed)
         client.navigate(route.coordinates[5], here, rest, stops=[there])

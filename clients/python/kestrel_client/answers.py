@@ -3,8 +3,8 @@
 import json
 from collections.abc import Sequence
 from dataclasses import dataclass, field, fields, replace
-from typing import Any
 from datetime import datetime, timezone
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -25,6 +25,8 @@ class Snapshot:
     metric: str = ""
     # The node could not be sure that this snapshot is the one in service.
     no_lease: bool = False
+    # The vendors whose live speeds date a place of the answer, where probes do not.
+    vendors: tuple[str, ...] = ()
 
     @property
     def profile(self) -> str:
@@ -46,27 +48,82 @@ class Snapshot:
             cited.map,
             cited.metric,
             cited.no_lease,
+            tuple(cited.vendors),
         )
 
 
-# By ("source", "target" or "point", index).
-Moves = dict[tuple[str, int], tuple[float, float]]
+def read_moment(unix_ms: int) -> datetime | None:
+    return datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
 
 
-def read_moves(reply: Message) -> Moves:
-    return {(at.side, at.index): (at.lon, at.lat) for at in reply.moved}
+def read_range(trip: Message) -> tuple[float | None, float | None]:
+    return (trip.low_ms / 1000, trip.high_ms / 1000) if trip.high_ms else (None, None)
 
 
-# The time on foot between each point that is far from its road and that road. No duration includes it.
-Walks = dict[tuple[str, int], float]
+# ("source", "target" or "point", index). A point of a source's `via` is ("source", index, its index in `via`).
+Which = tuple[str, int] | tuple[str, int, int]
 
 
-def read_walks(reply: Message) -> Walks:
-    return {(at.side, at.index): at.duration_ms / 1000 for at in reply.off_road}
+def _which(listed: Message) -> Which:
+    return (listed.side, listed.index, listed.via) if listed.HasField("via") else (listed.side, listed.index)
+
+
+def read_reasons(points: Sequence[Message]) -> dict[tuple[str, int], str]:
+    return {(point.side, point.index): point.reason for point in points}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Remarks:
+    """What an answer says of the call's points."""
+
+    # The new (lon, lat) of each point that a closure has moved, and how far that is from the point.
+    moved: dict[Which, tuple[float, float]] = field(default_factory=dict)
+    moved_distances: dict[Which, float] = field(default_factory=dict, repr=False)
+    # The time on foot between each point that is far from its road and that road, which no duration includes, and the
+    # length of that walk.
+    off_road: dict[Which, float] = field(default_factory=dict)
+    off_road_distances: dict[Which, float] = field(default_factory=dict, repr=False)
+
+
+def read_remarks(reply: Message) -> dict[str, Any]:
+    if not reply.moved and not reply.off_road:
+        return {}
+    return {
+        "moved": {_which(at): (at.lon, at.lat) for at in reply.moved},
+        "moved_distances": {_which(at): at.distance_m for at in reply.moved},
+        "off_road": {_which(at): at.duration_ms / 1000 for at in reply.off_road},
+        "off_road_distances": {_which(at): at.distance_m for at in reply.off_road},
+    }
+
+
+class Position(NamedTuple):
+    segment: int
+    # 0 at the segment's start, 65535 at its end.
+    offset: int
+
+    @staticmethod
+    def read(position: Message) -> "Position":
+        return Position(position.segment, position.offset)
+
+
+class Placement(NamedTuple):
+    """A point's place on its road, and how far that is from the point."""
+
+    lon: float
+    lat: float
+    distance: float
+    positions: list[Position]
+
+
+def read_placements(placements: Sequence[Message]) -> list[Placement | None]:
+    return [
+        Placement(at.lon, at.lat, at.distance_m, [*map(Position.read, at.positions)]) if at.positions else None
+        for at in placements
+    ]
 
 
 @dataclass(frozen=True)
-class Matrix:
+class Matrix(Remarks):
     """A row a source and a column a target. A pair with no answer is infinite, so it sorts last."""
 
     snapshot: Snapshot
@@ -74,9 +131,6 @@ class Matrix:
     distances: Floats | None
     # Why a point has no answers, by ("source" or "target", index).
     problems: dict[tuple[str, int], str]
-    # The new (lon, lat) of each point that a closure has moved.
-    moved: Moves = field(default_factory=dict)
-    off_road: Walks = field(default_factory=dict)
     # If they were asked for: each point's `hint`.
     source_hints: list[str] = field(default_factory=list, repr=False)
     target_hints: list[str] = field(default_factory=list, repr=False)
@@ -85,6 +139,11 @@ class Matrix:
     high: Floats | None = None
     # Each pair's metric, if they use several.
     metrics: npt.NDArray[np.object_] | None = field(default=None, repr=False)
+    # They come with the hints. A point off the map has None.
+    source_placements: list[Placement | None] = field(default_factory=list, repr=False)
+    target_placements: list[Placement | None] = field(default_factory=list, repr=False)
+    # Why a point's `previous_hint` was of no use.
+    ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Message, rows: int) -> "Matrix":
@@ -97,14 +156,16 @@ class Matrix:
             Snapshot.read(reply),
             table(reply.durations_ms, 1000),
             table(reply.distances_m, 1) if reply.distances_m else None,
-            {(point.side, point.index): point.reason for point in (*reply.unplaced, *reply.unreachable)},
-            read_moves(reply),
-            read_walks(reply),
+            read_reasons((*reply.unplaced, *reply.unreachable)),
             [placement.hint for placement in reply.source_positions],
             [placement.hint for placement in reply.target_positions],
             low=table(reply.low_ms, 1000) if reply.low_ms else None,
             high=table(reply.high_ms, 1000) if reply.high_ms else None,
             metrics=names[list(reply.metric_indexes)].reshape(rows, -1) if reply.metrics else None,
+            source_placements=read_placements(reply.source_positions),
+            target_placements=read_placements(reply.target_positions),
+            ignored_hints=read_reasons(reply.ignored_hints),
+            **read_remarks(reply),
         )
 
 
@@ -164,7 +225,7 @@ def read_tolls(reply: Message) -> list[Toll] | None:
 
 
 @dataclass(frozen=True)
-class Placements:
+class Placements(Remarks):
     snapshot: Snapshot
     # Each point's (lon, lat) on its road, or NaN, and its hint, or "".
     coordinates: Floats
@@ -172,6 +233,14 @@ class Placements:
     # By a point's index: why it has no place, and why its `previous_hint` was of no use.
     problems: dict[int, str]
     ignored_hints: dict[int, str]
+    # The map that the hints are good on.
+    map: str
+    _placements: Sequence[Message] = field(repr=False)
+
+    @property
+    def placements(self) -> list[Placement | None]:
+        """As in Matrix. They are read only if they are wanted, as a fleet's update has no use for them."""
+        return read_placements(self._placements)
 
     @staticmethod
     def read(reply: Message) -> "Placements":
@@ -181,20 +250,24 @@ class Placements:
             [at.hint for at in reply.placements],
             {point.index: point.reason for point in reply.unplaced},
             {point.index: point.reason for point in reply.ignored_hints},
+            reply.map,
+            reply.placements,
+            **read_remarks(reply),
         )
 
 
 @dataclass(frozen=True)
-class Isochrone:
+class Isochrone(Remarks):
     snapshot: Snapshot
     # A FeatureCollection, with a feature for each time.
     geojson: dict[str, Any] = field(repr=False)
-    moved: Moves
-    off_road: Walks
+    # As in Matrix.
+    ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Message) -> "Isochrone":
-        return Isochrone(Snapshot.read(reply), json.loads(reply.geojson), read_moves(reply), read_walks(reply))
+        ignored = read_reasons(reply.ignored_hints)
+        return Isochrone(Snapshot.read(reply), json.loads(reply.geojson), ignored, **read_remarks(reply))
 
 
 @dataclass
@@ -208,21 +281,51 @@ class Progress:
 
 
 @dataclass(frozen=True)
-class Route:
+class Leg:
+    """The way between two successive points."""
+
+    duration: float
+    distance: float
+    # The time from the route's start until this leg's end is reached, with the dwells before it.
+    arrival: float
+    # With `with_range`: four real trips in five have an arrival between these.
+    low: float | None
+    high: float | None
+    # In a route with any dwell, each leg is a trip of its own, and this names its weights as a Snapshot does.
+    metric: str
+    # What is left of a route has none of these.
+    start: Position | None = field(repr=False)
+    end: Position | None = field(repr=False)
+    steps: list[Step] = field(repr=False)
+
+    @staticmethod
+    def read_all(trip: Message) -> list["Leg"]:
+        legs: list[Leg] = []
+        for leg in trip.legs:
+            duration = leg.duration_ms / 1000
+            # Until an upgrade from 0.10.0 is complete, only a route with dwells has its arrivals.
+            arrival = leg.arrival_ms / 1000 or duration + (legs[-1].arrival if legs else 0)
+            start, end = map(Position.read, (leg.start, leg.end)) if leg.HasField("start") else (None, None)
+            steps = [Step.read(step) for step in leg.steps]
+            low, high = read_range(leg)
+            legs.append(Leg(duration, leg.distance_m, arrival, low, high, leg.metric, start, end, steps))
+        return legs
+
+
+@dataclass(frozen=True)
+class Route(Remarks):
     snapshot: Snapshot
     duration: float
     distance: float
     # Encoded, with precision 6.
     polyline: str = field(repr=False)
     segments: list[int] = field(repr=False)
-    moved: Moves = field(default_factory=dict)
-    off_road: Walks = field(default_factory=dict)
     # Each point's `hint`.
     hints: list[str] = field(default_factory=list, repr=False)
     # As in Matrix.
     low: float | None = None
     high: float | None = None
-    # With `arrive`: when to leave.
+    # With `arrive`, when to leave. With any dwell, the time that the legs' arrivals count from.
     depart: datetime | None = None
     # None if the map was built before 0.9.0, and so does not know them.
     tolls: list[Toll] | None = None
@@ -235,6 +338,10 @@ class Route:
     progress: Progress = field(default_factory=Progress, repr=False, compare=False)
     # The OSM ways that it enters through a shut gate, or while they are shut to through traffic. Known with `segments`.
     shut_ways: list[int] = field(default_factory=list)
+    legs: list[Leg] = field(default_factory=list, repr=False)
+    # If they were asked for: the time on each of `segments`, and in the turn that follows.
+    segment_times: list[float] = field(default_factory=list, repr=False)
+    ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
 
     @property
     def coordinates(self) -> Floats:
@@ -248,16 +355,23 @@ class Route:
     @staticmethod
     def read(reply: Message, snapshot: Snapshot) -> "Route":
         path = reply.duration_ms / 1000, reply.distance_m, reply.polyline, list(reply.segments)
-        low, high = (reply.low_ms / 1000, reply.high_ms / 1000) if reply.high_ms else (None, None)
-        depart = datetime.fromtimestamp(reply.depart_unix_ms / 1000, timezone.utc) if reply.depart_unix_ms else None
-        return replace(
-            Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints), low, high, depart),
+        legs = Leg.read_all(reply)
+        return Route(
+            snapshot,
+            *path,
+            list(reply.hints),
+            *read_range(reply),
+            depart=read_moment(reply.depart_unix_ms),
             tolls=read_tolls(reply),
-            steps=[Step.read(step) for leg in reply.legs for step in leg.steps],
+            steps=[step for leg in legs for step in leg.steps],
             alternatives=[Route.read(other, snapshot) for other in reply.alternatives],
             leg_segments=[leg.segment_count for leg in reply.legs],
             progress=Progress(reply.progress),
             shut_ways=list(reply.shut_ways),
+            legs=legs,
+            segment_times=[ms / 1000 for ms in reply.segment_times_ms],
+            ignored_hints=read_reasons(reply.ignored_hints),
+            **read_remarks(reply),
         )
 
 
@@ -271,21 +385,49 @@ class Navigation:
     change_route: bool
     # How many of the route's segments are behind the driver. See Route.without_first.
     segments_passed: int = 0
-    # The time left to each stop ahead from the one before, and then to the destination.
-    legs: list[float] = field(default_factory=list)
+    # What is left to each stop ahead from the one before, and then to the destination.
+    legs: list[Leg] = field(default_factory=list)
     # With `with_range`: four real trips in five have between these left.
     low: float | None = None
     high: float | None = None
+    remaining_distance: float | None = None
+    ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Message) -> "Navigation":
-        snapshot = Snapshot.read(reply)
-        current, best = reply.current, Route.read(reply.best, snapshot)
-        remaining = None if current.problem else current.duration_ms / 1000
-        legs = [leg.duration_ms / 1000 for leg in current.legs]
-        low, high = (current.low_ms / 1000, current.high_ms / 1000) if current.high_ms else (None, None)
-        passed = current.segments_passed
-        return Navigation(snapshot, remaining, current.problem, best, reply.change_route, passed, legs, low, high)
+        snapshot, current = Snapshot.read(reply), reply.current
+        return Navigation(
+            snapshot,
+            None if current.problem else current.duration_ms / 1000,
+            current.problem,
+            Route.read(reply.best, snapshot),
+            reply.change_route,
+            current.segments_passed,
+            Leg.read_all(current),
+            *read_range(current),
+            remaining_distance=None if current.problem else current.distance_m,
+            ignored_hints=read_reasons(reply.ignored_hints),
+        )
+
+
+class MatchedFix(NamedTuple):
+    """Where on the path one fix was taken."""
+
+    lon: float
+    lat: float
+    position: Position
+    # Which of the trace's `segments` it is on, and how far along the path.
+    segment_index: int
+    distance: float
+    # The car turned round in the road here.
+    turns_round: bool
+
+    @staticmethod
+    def read(fix: Message) -> "MatchedFix | None":
+        if not fix.HasField("position"):
+            return None
+        position = Position.read(fix.position)
+        return MatchedFix(fix.lon, fix.lat, position, fix.segment_index, fix.distance_m, fix.turns_round)
 
 
 @dataclass(frozen=True)
@@ -302,6 +444,11 @@ class Trace:
     gaps: dict[tuple[int, int], str]
     # As in Route.
     tolls: list[Toll] | None = None
+    # What each gap adds to the distance.
+    gap_distances: dict[tuple[int, int], float] = field(default_factory=dict, repr=False)
+    # With `positions`. A fix that was left out has None.
+    segments: list[int] = field(default_factory=list, repr=False)
+    fixes: list[MatchedFix | None] = field(default_factory=list, repr=False)
 
     @property
     def coordinates(self) -> Floats:
@@ -310,7 +457,17 @@ class Trace:
     @staticmethod
     def read(reply: Message) -> "Trace":
         gaps = {(gap.from_index, gap.to_index): gap.reason for gap in reply.gaps}
-        return Trace(Snapshot.read(reply), reply.distance_m, reply.confidence, reply.polyline, gaps, read_tolls(reply))
+        return Trace(
+            Snapshot.read(reply),
+            reply.distance_m,
+            reply.confidence,
+            reply.polyline,
+            gaps,
+            read_tolls(reply),
+            {(gap.from_index, gap.to_index): gap.distance_m for gap in reply.gaps},
+            list(reply.segments),
+            [MatchedFix.read(fix) for fix in reply.fixes],
+        )
 
 
 @dataclass(frozen=True)
@@ -321,8 +478,10 @@ class Receipt:
     rejected: dict[int, str]
     # How many of the accepted probes were left out because the map has no profile for their vehicle.
     ignored: int = 0
+    # The first few of their labels.
+    ignored_vehicles: tuple[str, ...] = ()
 
     @staticmethod
     def read(reply: Message) -> "Receipt":
         rejected = {probe.index: probe.reason for probe in reply.rejected}
-        return Receipt(reply.receipt, reply.accepted, rejected, reply.ignored)
+        return Receipt(reply.receipt, reply.accepted, rejected, reply.ignored, tuple(reply.ignored_vehicles))

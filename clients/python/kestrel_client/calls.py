@@ -3,7 +3,7 @@
 import contextlib
 import math
 import operator
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, TypedDict
@@ -11,6 +11,7 @@ from typing import Any, TypedDict
 import numpy as np
 import numpy.typing as npt
 
+from .answers import Navigation, Route
 from .messages import Message, pb
 from .transport import KestrelError
 
@@ -18,6 +19,8 @@ from .transport import KestrelError
 MAX_WORK = 64
 # Placing more points is a large call.
 MAX_QUICK_PLACINGS = 256
+# So is navigating along more segments.
+MAX_QUICK_SEGMENTS = 10_000
 # So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
 _FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int, "sequence": int}
 
@@ -61,9 +64,15 @@ class Point:
     profile: str = ""
     # The whole hint of this driver's previous fix. With `unix_ms` it stands for the trail.
     previous_hint: str = ""
-    # For a source of a matrix: the points that it must visit first, and for each of those how long it stays.
+    # For a source of a matrix: the points that it must visit first.
     via: "Points" = ()
+    # How long the vehicle stays at one of those, at a point of a route, or at one of `navigate`.
     dwell_ms: int = 0
+    # How far from the point a road may be.
+    radius_m: float | None = None
+    # Arrives or leaves with the point on the kerb side. Off, as it can add a detour. Turn it on for a door or a pin.
+    # See journal/pitfalls.md.
+    curb: bool = False
 
 
 Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
@@ -95,7 +104,7 @@ def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
 
 def _fields_of_point(point: Point) -> dict[str, Any]:
     with checked():
-        apart = "hint", "trail", "profile", "previous_hint", "via", "dwell_ms"
+        apart = "hint", "trail", "profile", "previous_hint", "via", "dwell_ms", "curb"
         own = fields_of(vars(point) | dict.fromkeys(apart))
         has_via = not isinstance(point.via, (list, tuple)) or len(point.via) > 0
         trail = [pb.Fix(**fields_of(fix)) for fix in point.trail]
@@ -106,6 +115,7 @@ def _fields_of_point(point: Point) -> dict[str, Any]:
             "previous_hint": point.previous_hint,
             "via": fields_of_points("via", point.via) if has_via else [],
             "dwell_ms": int(point.dwell_ms),
+            "curb": bool(point.curb),
         }
 
 
@@ -142,24 +152,32 @@ class Query:
     # Whether it has what a node of 0.8.0 would ignore.
     has_trails: bool = False
     is_mixed: bool = False
+    # Whether it is a tour, each of whose legs has a metric of its own.
+    has_dwells: bool = False
 
     @property
     def is_live(self) -> bool:
         """If not, a node may have to customize its metric first."""
         if self.method == "Place":
             return True
-        return not (self.request.avoid or self.request.depart_unix_ms or getattr(self.request, "arrive_unix_ms", 0))
+        return not self.has_dwells and not (
+            self.request.avoid or self.request.depart_unix_ms or getattr(self.request, "arrive_unix_ms", 0)
+        )
 
 
 def _work_of_trails(points: list[dict[str, Any]]) -> int:
     return sum(3 for point in points if point.get("trail"))
 
 
+def _has_dwells(points: list[dict[str, Any]]) -> bool:
+    return any(point.get("dwell_ms") for point in points)
+
+
 def on_wire(profile: str) -> str:
     return "" if profile == "car" else profile
 
 
-def _unix_ms(moment: Moment) -> int:
+def unix_ms_of(moment: Moment) -> int:
     if isinstance(moment, datetime):
         if moment.utcoffset() is None:
             raise ValueError(f"{moment} has no time zone")
@@ -170,9 +188,9 @@ def _unix_ms(moment: Moment) -> int:
 def choose_metric(request: Message, avoid: Avoid, depart: Moment = None, arrive: Moment = None) -> None:
     with checked():
         request.avoid.extend([avoid] if isinstance(avoid, str) else avoid)
-        request.depart_unix_ms = _unix_ms(depart)
+        request.depart_unix_ms = unix_ms_of(depart)
         if arrive is not None:
-            request.arrive_unix_ms = _unix_ms(arrive)
+            request.arrive_unix_ms = unix_ms_of(arrive)
 
 
 @dataclass(frozen=True)
@@ -217,6 +235,7 @@ class RouteCall:
     alternatives: int = 0
     steps: bool = False
     continue_straight: bool = False
+    segment_times: bool = False
 
     def query(self) -> Query:
         stops = fields_of_points("points", self.points)
@@ -225,6 +244,62 @@ class RouteCall:
         request.with_range, request.continue_straight = bool(self.with_range), bool(self.continue_straight)
         with checked():
             request.alternatives, request.with_steps = int(self.alternatives), bool(self.steps)
+        request.with_segment_times = bool(self.segment_times)
         is_bulk = len(stops) > (3 if request.continue_straight else 8) or request.alternatives > 0 or request.with_steps
         of_trails = _work_of_trails(stops)
-        return Query("Route", request, is_bulk, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)
+        work = 3 * max(len(stops) - 1, 1) + of_trails
+        return Query("Route", request, is_bulk, work, has_trails=of_trails > 0, has_dwells=_has_dwells(stops))
+
+
+@dataclass(frozen=True)
+class NavigateCall:
+    """The arguments of Client.navigate, for a batch."""
+
+    position: Points
+    destination: Points
+    route: Route
+    stops: Points | None = None
+    steps: bool = False
+    min_saving: float | None = None
+    profile: str | None = None
+    avoid: Avoid | None = None
+    with_range: bool = False
+    depart: Moment = None
+    continue_straight: bool = False
+
+    def query(self) -> Query:
+        route, stops, progress = self.route, self.stops, self.route.progress
+        (start,), (end,) = fields_of_points("position", self.position), fields_of_points(
+            "destination", self.destination
+        )
+        has_stops = not isinstance(stops, Sized) or len(stops) > 0
+        ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
+        legs_left = progress.segments or route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
+        with checked():
+            request = pb.NavigateRequest(position=start, destination=end, segments=legs_left, stops=ahead)
+            request.with_steps, request.with_range = bool(self.steps), bool(self.with_range)
+            request.map, request.progress = progress.map or route.snapshot.map, progress.token
+            request.profile = on_wire(route.snapshot.profile if self.profile is None else self.profile)
+            request.continue_straight = bool(self.continue_straight)
+            if self.min_saving is not None:
+                request.min_saving_ms = round(self.min_saving * 1000)
+        choose_metric(request, route.snapshot.avoid if self.avoid is None else self.avoid, self.depart)
+        has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
+        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS or len(ahead) > 6 or request.with_steps
+        work, has_dwells = 12 * (1 + len(ahead)), _has_dwells([start, *ahead, end])
+        return Query("Navigate", request, is_bulk, work, has_trails=has_trails, has_dwells=has_dwells)
+
+    def take(self, request: Message, reply: Message) -> Navigation:
+        """Brings the route's progress up to date."""
+        if request.stops and len(reply.best.legs) <= len(request.stops):
+            raise KestrelError("failed_precondition", "a node ignored the stops; upgrade the cluster")
+        progress = self.route.progress
+        progress.token = reply.current.progress or progress.token
+        if reply.current.segments:
+            progress.map, progress.segments = reply.snapshot.map, list(reply.current.segments)
+        if progress.segments:
+            # The caller's own segments are of the old map, and are no longer sent.
+            reply.current.segments_passed = 0
+        elif not reply.current.problem:
+            reply.current.segments_passed += len(self.route.segments) - len(request.segments)
+        return Navigation.read(reply)

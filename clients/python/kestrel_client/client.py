@@ -1,6 +1,7 @@
 """The calls."""
 
-from collections.abc import Iterable, Mapping, Sequence, Sized
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, overload
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from .calls import (
     Fix,
     MatrixCall,
     Moment,
+    NavigateCall,
     Points,
     Probe,
     Query,
@@ -24,12 +26,11 @@ from .calls import (
 )
 from .gatherer import Gatherer, batch_of
 from .messages import Message, decode_reply, outcome_of, pb
+from .overrides import Overrides
 from .transport import LOCK, KestrelError, Transport
 
-# Nodes queue larger calls behind each other.
-MAX_QUICK_SEGMENTS = 10_000
-
 Urls = str | Sequence[str]
+Call = MatrixCall | RouteCall | NavigateCall
 
 
 def _listed(urls: Urls) -> list[str]:
@@ -46,11 +47,13 @@ def _split_by_zone(urls: Urls | Mapping[str, Urls], zone: str | None) -> tuple[l
     return near, [url for name, some in urls.items() if name != zone for url in _listed(some)]
 
 
-def _read_result(result: Message, query: Query) -> Matrix | Route | KestrelError:
+def _read_result(result: Message, call: Call, query: Query) -> Matrix | Route | Navigation | KestrelError:
     reply = outcome_of(result)
     if isinstance(reply, KestrelError):
         return reply
-    if query.method == "Route":
+    if isinstance(call, NavigateCall):
+        return call.take(query.request, reply)
+    if isinstance(call, RouteCall):
         return Route.read(reply, Snapshot.read(reply))
     return Matrix.read(reply, len(query.request.sources))
 
@@ -105,6 +108,11 @@ class Client:
         """The newest snapshot seen. No call is answered from an older one."""
         return self._floor
 
+    @property
+    def overrides(self) -> Overrides:
+        """Closures and set speeds. The client's token must be an admin's."""
+        return Overrides(lambda method, request, writes: self._call(method, request, self._bulk_timeout, writes=writes))
+
     def raise_floor(self, snapshot_id: int) -> None:
         with LOCK:
             self._floor = max(self._floor, snapshot_id)
@@ -148,14 +156,35 @@ class Client:
         alternatives: int = 0,
         steps: bool = False,
         continue_straight: bool = False,
+        segment_times: bool = False,
     ) -> Route:
-        call = RouteCall(points, profile, avoid, depart, arrive, with_range, alternatives, steps, continue_straight)
+        """If any point has a `dwell_ms`, each leg is a trip of its own that leaves after the stop before it."""
+        call = RouteCall(
+            points, profile, avoid, depart, arrive, with_range, alternatives, steps, continue_straight, segment_times
+        )
         reply = self._ask(call.query())
         return Route.read(reply, Snapshot.read(reply))
 
-    def batch(self, calls: Iterable[MatrixCall | RouteCall]) -> list[Matrix | Route | KestrelError]:
+    @overload
+    def batch(self, calls: Iterable[MatrixCall]) -> list[Matrix | KestrelError]:
+        pass
+
+    @overload
+    def batch(self, calls: Iterable[RouteCall]) -> list[Route | KestrelError]:
+        pass
+
+    @overload
+    def batch(self, calls: Iterable[NavigateCall]) -> list[Navigation | KestrelError]:
+        pass
+
+    @overload
+    def batch(self, calls: Iterable[Call]) -> list[Any]:
+        pass
+
+    def batch(self, calls: Iterable[Call]) -> list[Any]:
         """Each call's answer, or the error that it would raise alone. All are under one snapshot."""
-        queries = [call.query() for call in calls]
+        listed = list(calls)
+        queries = [call.query() for call in listed]
         for query in queries:
             query.request.refuse_degraded = self._refuse_degraded
         request = batch_of(queries)
@@ -163,7 +192,7 @@ class Client:
         is_bulk = any(query.is_bulk for query in queries) or sum(query.work for query in queries) > MAX_WORK
         reply = self._call("Batch", request, self._timeout_for(is_bulk, all(query.is_live for query in queries)))
         self.raise_floor(reply.snapshot_id)
-        return [_read_result(result, query) for result, query in zip(reply.results, queries, strict=True)]
+        return [_read_result(*each) for each in zip(reply.results, listed, queries, strict=True)]
 
     def navigate(
         self,
@@ -177,37 +206,26 @@ class Client:
         profile: str | None = None,
         avoid: Avoid | None = None,
         with_range: bool = False,
+        depart: Moment = None,
+        continue_straight: bool = False,
     ) -> Navigation:
         """`min_saving` is how many seconds the best route must save for `change_route` to be set. By default, `profile`
         and `avoid` are the route's. The route remembers the driver's progress from call to call."""
-        profile = route.snapshot.profile if profile is None else profile
-        avoid = route.snapshot.avoid if avoid is None else avoid
-        (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
-        has_stops = not isinstance(stops, Sized) or len(stops) > 0
-        ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
-        progress = route.progress
-        legs_left = progress.segments or route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
-        with checked():
-            request = pb.NavigateRequest(position=start, destination=end, segments=legs_left, stops=ahead)
-            request.with_steps, request.with_range, request.progress = bool(steps), bool(with_range), progress.token
-            request.map, request.profile = progress.map or route.snapshot.map, on_wire(profile)
-            if min_saving is not None:
-                request.min_saving_ms = round(min_saving * 1000)
-        choose_metric(request, avoid)
-        has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
-        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS or len(ahead) > 6 or request.with_steps
-        reply = self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails))
-        if ahead and len(reply.best.legs) <= len(ahead):
-            raise KestrelError("failed_precondition", "a node ignored the stops; upgrade the cluster")
-        progress.token = reply.current.progress or progress.token
-        if reply.current.segments:
-            progress.map, progress.segments = reply.snapshot.map, list(reply.current.segments)
-        if progress.segments:
-            # The caller's own segments are of the old map, and are no longer sent.
-            reply.current.segments_passed = 0
-        elif not reply.current.problem:
-            reply.current.segments_passed += len(route.segments) - len(legs_left)
-        return Navigation.read(reply)
+        call = NavigateCall(
+            position,
+            destination,
+            route,
+            stops,
+            steps,
+            min_saving,
+            profile,
+            avoid,
+            with_range,
+            depart,
+            continue_straight,
+        )
+        query = call.query()
+        return call.take(query.request, self._ask(query))
 
     def isochrone(
         self,
@@ -229,12 +247,15 @@ class Client:
 
     # `keep_to_roads` drives round where the map lacks a road, so that nearly every trace is in one piece. Off, as a
     # fare would include the detour. Turn it on for directions. See journal/trips-from-traces.md.
-    def match(self, fixes: Iterable[Fix], *, keep_to_roads: bool = False, profile: str = "car") -> Trace:
-        """The path of a whole trip of any date, whose fixes are oldest first."""
+    def match(
+        self, fixes: Iterable[Fix], *, keep_to_roads: bool = False, profile: str = "car", positions: bool = False
+    ) -> Trace:
+        """The path of a whole trip of any date, whose fixes are oldest first. `positions` adds its segments, and where
+        each fix lies on them."""
         listed = list(fixes)
         with checked():
             request = pb.MatchRequest(fixes=[fields_of(fix) for fix in listed], profile=on_wire(profile))
-            request.keep_to_roads = keep_to_roads
+            request.keep_to_roads, request.with_positions = keep_to_roads, positions
         return Trace.read(self._ask(Query("Match", request, is_bulk=True)))
 
     def push_probes(self, probes: Iterable[Probe], *, backfill: bool = False, sender: str = "") -> Receipt:
@@ -270,7 +291,7 @@ class Client:
         self.raise_floor(reply.snapshot.id)
         if query.is_live and (metric := query.request.profile) != reply.snapshot.metric:
             raise KestrelError("failed_precondition", f"a node did not answer under the metric '{metric}'")
-        if not query.is_live and not reply.snapshot.metric:
+        if not query.is_live and not query.has_dwells and not reply.snapshot.metric:
             raise KestrelError("failed_precondition", "a node ignored `avoid` or the trip's time; upgrade the cluster")
         if query.is_mixed and not reply.metrics:
             raise KestrelError("failed_precondition", "a node ignored the sources' profiles; upgrade the cluster")

@@ -2,6 +2,7 @@
 
 from collections.abc import Hashable, Mapping
 from dataclasses import replace
+from typing import Any
 
 from .calls import MAX_QUICK_PLACINGS, Point
 from .client import Client
@@ -17,7 +18,7 @@ class Fleet:
         # The newest whole hints. One outlasts a fix that was off the map or whose call failed.
         self._hints: dict[Hashable, str] = {}
 
-    def update(self, fixes: Mapping[Hashable, Point]) -> None:
+    def update(self, fixes: Mapping[Any, Point]) -> None:
         """Places each driver's newest fix, which needs its `unix_ms`.
 
         If a call fails, the drivers still have their new fixes, which are placed as lone points.

@@ -62,7 +62,9 @@ class Gatherer:
     def call(self, query: Query, timeout: float) -> Message:
         now = time.monotonic()
         deadline = now + min(timeout, MAX_TIMEOUT_S)
-        if query.is_bulk or not 0 < query.work <= MAX_WORK // 2 or now < self._single_until:
+        # A node sends a tour back to be asked alone, and one of 0.10.0 takes no Navigate in a batch.
+        goes_alone = query.is_bulk or query.has_dwells or query.method == "Navigate"
+        if goes_alone or not 0 < query.work <= MAX_WORK // 2 or now < self._single_until:
             return self._call_alone(query, timeout)
         with LOCK:
             lane = self._lanes.setdefault((os.getpid(), query.is_matching), _Lane())

@@ -29,6 +29,6 @@ def decode_reply(method: str, body: bytes) -> Message:
 def outcome_of(result: Message) -> Message | KestrelError:
     """Of one call in a batch."""
     if not result.HasField("error"):
-        return result.route if result.HasField("route") else result.matrix
+        return getattr(result, result.WhichOneof("result") or "matrix")
     cited = [pb.Snapshot.FromString(one.value).id for one in result.error.details if one.type == "kestrel.v1.Snapshot"]
     return KestrelError(result.error.code, result.error.message, snapshot_id=max(cited, default=None))

@@ -8,6 +8,7 @@
 #include "query/limits.h"
 #include "query/metrics/metric_keeper.h"
 #include "query/regions/piece_shapes.h"
+#include "query/tour/tour.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -37,6 +38,10 @@ size_t bytes_of(const v1::RouteResponse& route) {
   return route.SpaceUsedLong() + sizeof(uint32_t) * (route.segments_size() + route.segment_times_ms_size());
 }
 
+size_t bytes_of(const v1::NavigateResponse& advice) {
+  return advice.has_best() ? bytes_of(advice.best()) + advice.current().SpaceUsedLong() : 0;
+}
+
 size_t bytes_of(const v1::MatrixResponse& matrix) {
   return sizeof(int32_t) * (matrix.durations_ms_size() + matrix.low_ms_size() + matrix.high_ms_size() +
                             matrix.metric_indexes_size()) +
@@ -58,6 +63,15 @@ RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& p
 bool is_own_result(const Error& failure) {
   return !is_transient(failure.code) || client::reason_of(failure) == client::pb::Refusal::WOULD_BE_DEGRADED ||
          client::reason_of(failure) == client::pb::Refusal::NEVER_FITS;
+}
+
+// For the calls whose points are placed together.
+void with_plain_request(const v1::BatchCall& call, auto&& use) {
+  call.has_route() ? use(call.route()) : use(call.matrix());
+}
+
+bool is_tour(const v1::BatchCall& call) {
+  return with_request(call, [](const auto& one) { return client::has_dwells(one); });
 }
 
 int points_in(const v1::BatchCall& call) {
@@ -84,7 +98,7 @@ void BatchJob::settle(int call, auto answer) {
 
 void BatchJob::count_bytes(int call) {
   bytes_of_matrices_ += bytes_of(result(call).matrix());
-  bytes_of_routes_ += bytes_of(result(call).route());
+  bytes_of_routes_ += bytes_of(result(call).route()) + bytes_of(result(call).navigate());
   if (bytes_of_routes_ > kMostRouteMiB << 20)
     stop(error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value());
   if (bytes_of_routes_ > net::kFreeBytes) reserve_room();
@@ -132,8 +146,9 @@ BatchJob::Indexes BatchJob::check_open_calls() {
   for (int call = 0; call < request_.calls_size(); ++call) {
     if (!is_open(result(call))) continue;
     const bool is_empty = request_.calls(call).call_case() == v1::BatchCall::CALL_NOT_SET;
-    const Result<> checked = is_empty ? error(Code::kInvalidArgument, "a call must have a `matrix` or a `route`")
-                                      : with_request(request_.calls(call), check);
+    const Result<> checked =
+        is_empty ? error(Code::kInvalidArgument, "a call must have a `matrix`, a `route` or a `navigate`")
+                 : with_request(request_.calls(call), check);
     checked ? sound.push_back(call) : set_result(checked.error(), result(call));
   }
   return sound;
@@ -155,11 +170,14 @@ void BatchJob::start_with_shares() {
   const auto home_of = [&](const auto& request) {
     return client::home_region(client::grid_for(grids, request), request);
   };
+  const bool is_upgrading = snapshot::level_of(staged_->snapshot->manifest) < 3;
   ByRegion away;
   Indexes here = check_open_calls();
   std::erase_if(here, [&](int call) {
     const RegionId home = with_request(request_.calls(call), home_of);
     if (!home.valid() || staged_->holds(home)) return false;
+    // The replica may be of 0.10.0, which knows neither.
+    if (is_upgrading && (request_.calls(call).has_navigate() || is_tour(request_.calls(call)))) return false;
     away[home].push_back(call);
     return true;
   });
@@ -223,8 +241,9 @@ void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Insta
   }
 }
 
-void BatchJob::solve_here_under_metric(int call) {
+void BatchJob::solve_here_alone(int call) {
   if (!goes_on()) return;
+  let_calls_in();
   with_request(request_.calls(call), [&]<typename Request>(const Request& request) {
     Attempt<Request> attempt{staged_, request, tools_, for_pieces_};
     if (!attempt.try_here([&](auto answer) { settle(call, std::move(answer)); })) crossing_.push_back(call);
@@ -234,10 +253,11 @@ void BatchJob::solve_here_under_metric(int call) {
 void BatchJob::solve_here(Indexes all) {
   const auto has_roads = [this](const auto& request) { return is_placeable(request, *staged_); };
   std::erase_if(all, [&](int call) {
-    const bool can_start = with_request(request_.calls(call), has_roads);
-    if (can_start && with_request(request_.calls(call), [](const auto& one) { return asks_for_live_costs(one); }))
+    const v1::BatchCall& own = request_.calls(call);
+    const bool can_start = !is_tour(own) && with_request(own, has_roads);
+    if (can_start && !own.has_navigate() && with_request(own, [](const auto& one) { return asks_for_live_costs(one); }))
       return false;
-    can_start ? solve_here_under_metric(call) : crossing_.push_back(call);
+    can_start ? solve_here_alone(call) : crossing_.push_back(call);
     return true;
   });
   for (std::span<const int> calls = all; !calls.empty() && !stopped_;) {
@@ -252,8 +272,8 @@ void BatchJob::solve_here(Indexes all) {
 void BatchJob::solve_together(std::span<const int> calls) {
   ShortList<CallPoints, kPointsTogether / 2> points;
   for (const int call : calls)
-    with_request(request_.calls(call),
-                 [&](const auto& one) { points.emplace_back(is_mixed(one) ? one.default_instance() : one); });
+    with_plain_request(request_.calls(call),
+                       [&](const auto& one) { points.emplace_back(is_mixed(one) ? one.default_instance() : one); });
   ShortList<Snapped, kPointsTogether / 2> snapped(calls.size(), boost::container::default_init);
   placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
   expect_trips(calls, span_of(snapped));
@@ -261,7 +281,7 @@ void BatchJob::solve_together(std::span<const int> calls) {
   for (size_t i = 0; i < calls.size() && goes_on(); ++i) {
     let_calls_in();
     const int call = calls[i];
-    with_request(request_.calls(call), [&](const auto& request) {
+    with_plain_request(request_.calls(call), [&](const auto& request) {
       auto job = job_for(*staged_, request, std::move(snapped[i]));
       if (!job.solve_here(staged_->costs, tools_.search)) return crossing_.push_back(call);
       settle(call, tools_.replier.reply(job, *staged_, request, tools_.scope.now()));
@@ -314,8 +334,12 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
     const int call = crossing_.back();
     crossing_.pop_back();
     try {
-      net::Task<bool> solving =
-          with_request(request_.calls(call), [this, call](const auto& one) { return solve_crossing_call(call, one); });
+      net::Task<bool> solving = with_request(request_.calls(call), [this, call]<typename Request>(const Request& one) {
+        if constexpr (MayBeTour<Request>) {
+          if (client::has_dwells(one)) return solve_crossing_call<Tour>(call, one);
+        }
+        return solve_crossing_call<Attempt>(call, one);
+      });
       const bool is_over = co_await std::move(solving);
       if (!is_over && lanes_ > 1) break;
     } catch (const std::exception& problem) {
@@ -326,14 +350,14 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
   ended.set({});
 }
 
-template <typename Request>
+template <template <typename> class Way, typename Request>
 net::Task<bool> BatchJob::solve_crossing_call(int call, const Request& request) {
-  using Answer = Result<typename Attempt<Request>::Out>;
+  using Answer = Result<typename Way<Request>::Out>;
   const bool is_alone = lanes_ == 1;
-  Attempt<Request> attempt{staged_, request, tools_, for_pieces_};
+  Way<Request> attempt{staged_, request, tools_, for_pieces_};
   Result<Answer> solved = co_await attempt.solve();
   const auto lacks_room = [&] {
-    return !solved && solved.error().code == Code::kResourceExhausted && !asks_for_live_costs(request);
+    return !solved && solved.error().code == Code::kResourceExhausted && client::may_wait_for_costs(request);
   };
   const Instant last_try = std::min(deadline(), tools_.scope.now() + kPatienceForRoom);
   while (is_alone && request_.calls_size() > 1 && !stopped_ && lacks_room()) {

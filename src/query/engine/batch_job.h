@@ -57,12 +57,12 @@ class BatchJob {
   void send_share(ByRegion parts, Instant deadline);
   void accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline);
   void solve_here(Indexes all);
-  void solve_here_under_metric(int call);
+  void solve_here_alone(int call);
   void solve_together(std::span<const int> calls);
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   // Gives false if it has handed the call back.
-  template <typename Request>
+  template <template <typename> class Way, typename Request>
   net::Task<bool> solve_crossing_call(int call, const Request& request);
   void note_failure(const Error& piece);
 

@@ -4,6 +4,7 @@
 #include "query/engine/attempt.h"
 #include "query/engine/batch_job.h"
 #include "query/engine/call_tasks.h"
+#include "query/tour/tour.h"
 
 namespace kestrel::query {
 namespace {
@@ -60,6 +61,13 @@ bool Engine::answer(const In& request, const Context& context, Done<Out> done) {
   if (!staged) {
     done(tl::unexpected{no_snapshot(shelf_, context.floor)});
     return true;
+  }
+  if constexpr (MayBeTour<In>) {
+    if (client::has_dwells(request)) {
+      Tour<In> tour{std::move(staged), request, tools(), context};
+      spawn_for_call(tools(), see_through(request, std::move(tour), context, std::move(done)));
+      return false;
+    }
   }
   typename AttemptFor<In>::type attempt{std::move(staged), request, tools(), context};
   if (attempt.try_here(done)) return true;

@@ -5,6 +5,7 @@
 #include "query/limits.h"
 #include "query/metrics/metric_keeper.h"
 #include "query/regions/far_points.h"
+#include "query/tour/leg_calls.h"
 #include "snapshot/format.h"
 #include "snapshot/weights/metric_recipe.h"
 
@@ -148,5 +149,7 @@ template class MetricCall<v1::IsochroneRequest, v1::IsochroneResponse>;
 template class MetricCall<v1::MatrixRequest, v1::MatrixResponse>;
 template class MetricCall<v1::RouteRequest, v1::RouteResponse>;
 template class MetricCall<v1::NavigateRequest, v1::NavigateResponse>;
+template class MetricCall<FastestLeg, v1::RouteResponse>;
+template class MetricCall<PlannedLeg, v1::RouteResponse>;
 
 }  // namespace kestrel::query

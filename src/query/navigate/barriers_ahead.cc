@@ -60,18 +60,28 @@ bool BarriersAhead::must_go_back(const v1::RouteResponse& best) const {
   return (is_at_mouth || !is_sent_on_from(costs_, rule_, driver)) && !is_led_here();
 }
 
+uint64_t time_of_leg(const map::Map& map, const map::Path& leg, std::span<const map::Weight> weights) {
+  uint64_t sum = 0;
+  for (size_t at = 0; at < leg.segments.size(); ++at) sum += leg.driving_ms(at, weights[at]) + *leg.turn_ms(map, at);
+  return sum;
+}
+
 // Once it has passed a gate, a leg may take only approaches.
+bool allows_leg(const map::Map& map, const map::MapBarriers& barriers, const map::Path& leg,
+                std::span<const map::Weight> weights) {
+  bool is_past_gate = false;
+  for (size_t at = 1; at < leg.segments.size(); ++at) {
+    const map::TurnKey turn{leg.segments[at], leg.segments[at - 1]};
+    is_past_gate = is_past_gate || !barriers.has_turn(map, turn) || !barriers.allows(map, turn, weights[at]);
+    if (is_past_gate && !barriers.is_approach(map, turn)) return false;
+  }
+  return true;
+}
+
 bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const {
-  const map::MapBarriers& barriers = costs_.barriers;
   const auto allows = [&](const map::Path& leg) {
-    const map::Weight* const weights = &weights_left[leg.segments.data() - progress_.remainder.segments.data()];
-    bool is_past_gate = false;
-    for (size_t at = 1; at < leg.segments.size(); ++at) {
-      const map::TurnKey turn{leg.segments[at], leg.segments[at - 1]};
-      is_past_gate = is_past_gate || !barriers.has_turn(map_, turn) || !barriers.allows(map_, turn, weights[at]);
-      if (is_past_gate && !barriers.is_approach(map_, turn)) return false;
-    }
-    return true;
+    return allows_leg(map_, costs_.barriers, leg,
+                      weights_left.subspan(leg.segments.data() - progress_.remainder.segments.data()));
   };
   return progress_.may_leave_stops && allows(progress_.remainder) && std::ranges::all_of(progress_.later_legs, allows);
 }

@@ -5,6 +5,11 @@
 
 namespace kestrel::query {
 
+// Both take weights from that of the leg's first segment on.
+uint64_t time_of_leg(const map::Map& map, const map::Path& leg, std::span<const map::Weight> weights);
+bool allows_leg(const map::Map& map, const map::MapBarriers& barriers, const map::Path& leg,
+                std::span<const map::Weight> weights);
+
 // Borrows its arguments. The progress must have a remainder.
 class BarriersAhead {
  public:

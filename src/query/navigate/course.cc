@@ -42,9 +42,16 @@ bool is_drivable(const map::Map& map, const map::Path& leg) {
   return leg.segments.size() > 1 || leg.start_offset <= leg.end_offset;
 }
 
+bool was_moved(const pb::Token& token, const map::Pin& point, size_t legs_after) {
+  return std::ranges::any_of(token.moved_stops(), [&](const pb::Token::MovedStop& stop) {
+    return stop.legs_after() == legs_after && Coordinate{stop.asked().x(), stop.asked().y()} == point.place;
+  });
+}
+
 // The token's legs, or none unless they can be driven and their last ones lead to these stops and ends.
 std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token, std::span<const SegmentId> route,
-                                    std::span<const map::Pin> stops, std::span<const map::Position> ends) {
+                                    std::span<const map::Pin> stops, const map::Pin& destination,
+                                    std::span<const map::Position> ends) {
   std::vector<map::Path> legs;
   size_t after = 0;
   for (auto leg = token.legs().rbegin(); leg != token.legs().rend() && after < route.size(); ++leg) {
@@ -59,8 +66,9 @@ std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token
   std::ranges::reverse(legs);
   if (legs.size() <= stops.size()) return {};
   if (ground.is_bygone) return legs;
-  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset)) return {};
+  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset) && !was_moved(token, destination, 0)) return {};
   for (size_t stop = 0, leg = legs.size() - 1 - stops.size(); stop < stops.size(); ++stop, ++leg) {
+    if (was_moved(token, stops[stop], stops.size() - stop)) continue;
     const std::vector<map::Position> places = places_of_stop(ground.map, ground.barriers, stops[stop]);
     if (!is_among(ground.map, places, legs[leg].segments.back(), legs[leg].end_offset) ||
         !is_among(ground.map, places, legs[leg + 1].segments.front(), legs[leg + 1].start_offset)) {
@@ -169,7 +177,7 @@ std::optional<Course> read_course(const Ground& ground, const v1::NavigateReques
   for (const v1::Point& stop : request.stops()) stops.push_back(ground.pin_of(stop, Role::kWaypoint));
 
   Course course;
-  if (remembered != nullptr) course.legs = planned_legs(ground, remembered->token, route, stops, ends);
+  if (remembered != nullptr) course.legs = planned_legs(ground, remembered->token, route, stops, destination, ends);
   course.is_as_planned = !course.legs.empty();
   if (!course.is_as_planned) {
     const auto end = std::ranges::find(ends, map.original_of(route.back()), &map::Position::segment);

@@ -2,6 +2,7 @@
 
 #include "base/square.h"
 #include "client/fixes.h"
+#include "client/methods.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
 #include "query/navigate/barriers_ahead.h"
@@ -65,6 +66,7 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
   route->set_continue_straight(trip.continue_straight);
   route->mutable_points()->MergeFrom(request.stops());
   *route->add_points() = request.destination();
+  if (client::has_dwells(request)) route->mutable_points()->DeleteSubrange(2, request.stops_size());
   route->set_with_steps(request.with_steps());
   route->set_with_positions(true);
   route->set_profile(request.profile());
@@ -72,6 +74,11 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
 }
 
 }  // namespace
+
+uint32_t min_saving_ms(const v1::NavigateRequest& request, uint32_t left_ms) {
+  return std::max(
+      1U, request.has_min_saving_ms() ? request.min_saving_ms() : std::max(kMinSavingMs, left_ms / kMinSavingShare));
+}
 
 NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
                          const map::Library* maps)
@@ -82,6 +89,11 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
       rule_(rule),
       trip_(find_trip(costs, request_, rule, has_level_3() ? maps : nullptr)),
       best_request_(best_route_request(map_, {costs, rule}, request_, trip_)) {
+  if (std::vector<map::Path>& later = trip_.progress.later_legs; client::has_dwells(request) && !later.empty()) {
+    untimed_legs_.assign(later.begin() + static_cast<ptrdiff_t>(progress().dropped_stops), later.end());
+    later.resize(progress().dropped_stops);
+    trip_.progress.may_leave_stops = true;
+  }
   best_.emplace(costs, *best_request_, rule,
                 RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
                                     .cleared = std::bind_front(&NavigateJob::bind, this)});
@@ -214,18 +226,14 @@ bool NavigateJob::needs_confirming() {
 }
 
 bool NavigateJob::saves_enough(const v1::RouteResponse& route) const {
-  const uint32_t min_saving_ms = request_.has_min_saving_ms()
-                                     ? request_.min_saving_ms()
-                                     : std::max(kMinSavingMs, time_ms(progress().remainder) / kMinSavingShare);
   // The best route may set off either way, so it would always beat the way out of a driver who may be on the way back.
-  return int64_t{time_ms(progress().least_remainder)} - route.duration_ms() >= std::max(1U, min_saving_ms);
+  return int64_t{time_ms(progress().least_remainder)} - route.duration_ms() >=
+         min_saving_ms(request_, time_ms(progress().remainder));
 }
 
 uint64_t NavigateJob::leg_ms(const map::Path& leg) const {
-  const map::Weight* const weights = &weights_[leg.segments.data() - progress().remainder.segments.data()];
-  uint64_t sum = 0;
-  for (size_t at = 0; at < leg.segments.size(); ++at) sum += leg.driving_ms(at, weights[at]) + *leg.turn_ms(map_, at);
-  return sum;
+  return time_of_leg(map_, leg,
+                     std::span{weights_}.subspan(leg.segments.data() - progress().remainder.segments.data()));
 }
 
 uint32_t NavigateJob::time_ms(const map::Path& tail) const {
@@ -257,6 +265,14 @@ const SegmentId* NavigateJob::measure(v1::Remainder& remainder) {
   add(progress().remainder, *remainder.add_legs());
   for (size_t at = 0; at < progress().later_legs.size(); ++at)
     add(progress().later_legs[at], at < progress().dropped_stops ? *remainder.mutable_legs(0) : *remainder.add_legs());
+  for (uint64_t arrival_ms = 0; v1::Leg & leg : *remainder.mutable_legs())
+    leg.set_arrival_ms(std::min<uint64_t>(arrival_ms += leg.duration_ms(), overlay::kNoPath));
+  for (const map::Path& path : untimed_legs_) {
+    v1::Leg& leg = *remainder.add_legs();
+    leg.mutable_start()->set_offset(path.start_offset);
+    leg.mutable_end()->set_offset(path.end_offset);
+    leg.set_segment_count(path.segments.size());
+  }
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
   remainder.set_duration_ms(time_ms(progress().remainder));
   remainder.set_distance_m(static_cast<double>(length_cm) / 100);
@@ -273,9 +289,10 @@ void NavigateJob::hand_on(const SegmentId* first_needed, v1::Remainder& remainde
   if (trip_.is_carried_over) {
     for (const SegmentId id : segments) remainder.add_segments(id.value);
   }
-  if (!has_level_3()) return remainder.clear_legs();
+  if (!has_level_3()) return client::has_dwells(request_) ? void() : remainder.clear_legs();
   pb::Token token = progress().token;
   token.set_continue_straight(trip_.continue_straight);
+  *token.mutable_moved_stops() = trip_.moved_stops;
   set_sent(segments, passed, token);
   remainder.set_progress(text_of(map_, token));
 }

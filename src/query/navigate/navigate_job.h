@@ -5,7 +5,12 @@
 
 namespace kestrel::query {
 
+// The least gain that is worth a change of route, with so much time left.
+uint32_t min_saving_ms(const v1::NavigateRequest& request, uint32_t left_ms);
+
 // The Job of a Navigate call: a route, and the weights of what is left of the driver's own.
+// Of a call with dwells it answers only the way to the next stop, and Tour does the rest. The later legs of `current`
+// then have only their offsets and their counts of segments.
 class NavigateJob {
  public:
   using Request = v1::NavigateRequest;
@@ -61,6 +66,8 @@ class NavigateJob {
   // May be null.
   const Staged* staged_ = nullptr;
   Trip trip_;
+  // A tour's legs from its next stop on, which the trip's progress then lacks.
+  std::vector<map::Path> untimed_legs_;
   std::unique_ptr<v1::RouteRequest> best_request_;
   std::optional<RouteJob> best_;
   // It starts on the copy that the driver is on.

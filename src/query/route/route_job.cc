@@ -277,6 +277,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   add_leg({.time_ms = line_->time_ms, .length_cm = line_->length_cm}, false, response);
   response.mutable_moved()->Swap(&moved_);
   response.set_duration_ms(line_->time_ms);
+  if (has_level_3_) response.mutable_legs(0)->set_arrival_ms(line_->time_ms);
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
   for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
@@ -315,6 +316,7 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
     regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());
     map::append_path_points(map_, path.segments, path.start_offset, path.end_offset, line);
     add_leg(route, needs_segments(), response);
+    if (has_level_3_) response.mutable_legs()->rbegin()->set_arrival_ms(response.duration_ms());
     name_copies(map_, leg->first_copy, response);
     for (size_t at = 0; at < leg->weights.size(); ++at) {
       response.add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));

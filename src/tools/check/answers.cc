@@ -32,6 +32,16 @@ Profile profile_of(const sim::pb::RecordLine& call) {
   return call.has_matrix() ? profile_in(call.matrix().request()) : profile_in(call.route().request());
 }
 
+// A line of one point may be drawn with that point twice.
+bool draws(const std::string& polyline, const std::vector<Coordinate>& line) {
+  const auto distinct_points = [](const std::string& text) {
+    std::vector<Coordinate> points = map::decode_polyline(text).value_or(std::vector<Coordinate>{});
+    points.erase(std::unique(points.begin(), points.end()), points.end());
+    return points;
+  };
+  return distinct_points(polyline) == distinct_points(map::encode_polyline(line));
+}
+
 struct Drive {
   int64_t time_ms = 0;
   int64_t length_cm = 0;
@@ -42,6 +52,13 @@ class Checker {
   Checker(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const map::SnapRule& rule,
           bool has_lone_legs)
       : map_(map), weights_(weights), dijkstra_(dijkstra), rule_(rule), has_lone_legs_(has_lone_legs) {}
+
+  // For a call that may be one leg of a tour.
+  Checker&& of(const sim::pb::RecordLine& call) && {
+    has_line_ = !call.route().is_leg_of_tour();
+    if (call.route().has_arrived()) arrived_ = client::position_of(call.route().arrived());
+    return std::move(*this);
+  }
 
   Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
 
@@ -115,7 +132,7 @@ class Checker {
     std::span<const SegmentId> left = segments;
     Drive total;
     std::vector<Coordinate> line;
-    Positions starts = departures_at(map_, request.points(0), rule_, weights_.barriers());
+    Positions starts = starts_of(request);
     for (int i = 0; i < answer.legs_size(); ++i) {
       const v1::Leg& stated = answer.legs(i);
       if (stated.segment_count() == 0 || stated.segment_count() > left.size())
@@ -139,9 +156,12 @@ class Checker {
       map::append_path_points(map_, closures::all_on_map(map_, path), stated.start().offset(), stated.end().offset(),
                               line);
       left = left.subspan(path.size());
+      // Legs have no arrivals until an upgrade from 0.10.0 is complete.
+      if (stated.arrival_ms() != 0 && stated.arrival_ms() != total.time_ms)
+        return difference("leg {} arrives after {} ms, not {}", i, total.time_ms, stated.arrival_ms());
     }
     if (!left.empty()) return difference("{} segments belong to no leg", left.size());
-    if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
+    if (has_line_ && !draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
     pairs_ = answer.legs_size();
     return has_totals(total, answer.duration_ms(), answer.distance_m());
   }
@@ -156,6 +176,12 @@ class Checker {
 
  private:
   SegmentId on_map(SegmentId id) const { return closures::on_map(map_, id); }
+
+  Positions starts_of(const v1::RouteRequest& request) const {
+    if (!arrived_) return departures_at(map_, request.points(0), rule_, weights_.barriers());
+    return departures_after(map_, *arrived_, request.continue_straight(), request.points(0), rule_,
+                            weights_.barriers());
+  }
 
   std::vector<Positions> place_sources(const v1::MatrixRequest& request) const {
     std::vector<Positions> placed;
@@ -225,8 +251,7 @@ class Checker {
     // Less one for each shut-in stop, and then the time.
     using Cost = std::pair<int, int64_t>;
     constexpr Cost kNever{1, 0};
-    std::vector<std::pair<Cost, Positions>> cars{
-        {{}, departures_at(map_, request.points(0), rule_, weights_.barriers())}};
+    std::vector<std::pair<Cost, Positions>> cars{{{}, starts_of(request)}};
     for (int i = 1; i < request.points_size(); ++i) {
       std::vector<std::pair<Cost, Positions>> arrived;
       for (const Stop& stop : stops_for(request, i)) {
@@ -283,22 +308,14 @@ class Checker {
     return {};
   }
 
-  // A line of one point may be drawn with that point twice.
-  static bool draws(const std::string& polyline, const std::vector<Coordinate>& line) {
-    const auto distinct_points = [](const std::string& text) {
-      std::vector<Coordinate> points = map::decode_polyline(text).value_or(std::vector<Coordinate>{});
-      points.erase(std::unique(points.begin(), points.end()), points.end());
-      return points;
-    };
-    return distinct_points(polyline) == distinct_points(map::encode_polyline(line));
-  }
-
   const map::Map& map_;
   const Weights& weights_;
   Dijkstra& dijkstra_;
   const map::SnapRule& rule_;
   // Each leg starts where a trip from its first point would, wherever the last has ended.
   const bool has_lone_legs_;
+  bool has_line_ = true;
+  std::optional<map::Position> arrived_;
   size_t pairs_ = 0;
   size_t pairs_without_answer_ = 0;
   std::set<RegionId> regions_;
@@ -311,8 +328,8 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
                               std::span<const int64_t> times) {
   // The releases that wrote the first two versions followed their own rules, under any snapshot of theirs.
   const bool is_old = rule.version < 3 && (call.record_version() == 1 || call.record_version() == 2);
-  Checker checker{map.of(profile_of(call)), weights, dijkstra, is_old ? map::snap_rule_of(call.record_version()) : rule,
-                  is_old};
+  const map::SnapRule& own_rule = is_old ? map::snap_rule_of(call.record_version()) : rule;
+  Checker checker = Checker{map.of(profile_of(call)), weights, dijkstra, own_rule, is_old}.of(call);
   const std::vector<int64_t> least =
       call.has_matrix() && times.empty() ? checker.least_times(call) : std::vector<int64_t>{};
   const Result<> checked =
@@ -324,13 +341,25 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
 
 std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                                  const sim::pb::RecordLine& call, const map::SnapRule& rule) {
-  return Checker{map.of(profile_of(call)), weights, dijkstra, rule, false}.least_times(call);
+  return Checker{map.of(profile_of(call)), weights, dijkstra, rule, false}.of(call).least_times(call);
 }
 
 std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const Weights& other, Dijkstra& dijkstra,
                                const v1::MatrixRequest& request, const map::SnapRule& rule) {
   const map::Map& own = map.of(profile_in(request));
   return Checker{own, one, dijkstra, rule, false}.placed_alike({own, other, dijkstra, rule, false}, request);
+}
+
+Result<> check_line(const map::Map& map, const v1::RouteResponse& answer) {
+  const std::vector<SegmentId> segments = closures::all_on_map(map, answer.segments());
+  std::vector<Coordinate> line;
+  for (size_t first = 0; const v1::Leg& leg : answer.legs()) {
+    map::append_path_points(map, std::span{segments}.subspan(first, leg.segment_count()), leg.start().offset(),
+                            leg.end().offset(), line);
+    first += leg.segment_count();
+  }
+  if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
+  return {};
 }
 
 SnapshotId snapshot_of(const sim::pb::RecordLine& call) {

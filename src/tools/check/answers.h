@@ -31,6 +31,9 @@ std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Di
 std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const Weights& other, Dijkstra& dijkstra,
                                const v1::MatrixRequest& request, const map::SnapRule& rule);
 
+// For a tour whose legs have all been checked.
+Result<> check_line(const map::Map& map, const v1::RouteResponse& answer);
+
 // The snapshot that a call was answered under.
 SnapshotId snapshot_of(const sim::pb::RecordLine& call);
 

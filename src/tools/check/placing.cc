@@ -2,6 +2,7 @@
 
 #include "client/fixes.h"
 #include "closures/open_places.h"
+#include "map/geometry.h"
 #include "map/placing/hints.h"
 #include "map/placing/waypoints.h"
 
@@ -52,6 +53,23 @@ Positions departures_at(const map::Map& map, const v1::Point& point, const map::
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                       const map::MapBarriers& barriers) {
   return arrivals_of(map, barriers, place(map, point, rule, barriers, closures::end_clear_of));
+}
+
+Positions departures_after(const map::Map& map, map::Position arrived, bool goes_straight, const v1::Point& point,
+                           const map::SnapRule& rule, const map::MapBarriers& barriers) {
+  const SegmentId segment = closures::on_map(map, arrived.segment);
+  const map::Position here{map.original_of(segment), arrived.offset}, turned = map::turned_round(map, here);
+  map::Pin pin = pin_of(map, point, rule);
+  pin.starts_under = &barriers;
+  map::Snap snap = map::snap(map, pin);
+  if (goes_straight || std::ranges::count(snap.positions(), here) == 0) {
+    snap = {.place = map::pose_at(map, here).place};
+    snap.add(goes_straight ? map::Position{map::segment_after_stop(map, segment), arrived.offset} : here);
+    if (!goes_straight && turned.segment.valid()) snap.add(turned);
+  }
+  if (pin.is_car()) map::bind_to_restriction(map, barriers, pin, snap);
+  closures::start_clear_of(map, barriers, pin, snap);
+  return departures_of(snap);
 }
 
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,

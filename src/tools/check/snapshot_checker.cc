@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/methods.h"
 #include "snapshot/format.h"
 
 namespace kestrel::check {
@@ -46,6 +47,32 @@ Result<> check_names(const sim::pb::RecordLine& call, std::span<const MetricId> 
   return {};
 }
 
+// Takes the index of the leg's first segment.
+sim::pb::RecordLine leg_of_tour(const sim::pb::RecordLine& tour, int index, int first, int64_t depart_unix_ms) {
+  sim::pb::RecordLine line;
+  line.set_record_version(tour.record_version());
+  sim::pb::RouteCall& call = *line.mutable_route();
+  const v1::RouteResponse& whole = tour.route().answer();
+  call.set_is_leg_of_tour(true);
+  if (index > 0) *call.mutable_arrived() = whole.legs(index - 1).end();
+
+  v1::RouteRequest& request = *call.mutable_request() = tour.route().request();
+  request.clear_points();
+  for (const int point : {index, index + 1})
+    (*request.add_points() = tour.route().request().points(point)).clear_dwell_ms();
+  request.set_depart_unix_ms(depart_unix_ms);
+
+  v1::RouteResponse& answer = *call.mutable_answer();
+  v1::Leg& leg = *answer.add_legs() = whole.legs(index);
+  leg.clear_arrival_ms();
+  (*answer.mutable_snapshot() = whole.snapshot()).set_metric(leg.metric());
+  answer.set_duration_ms(leg.duration_ms());
+  answer.set_distance_m(leg.distance_m());
+  answer.mutable_segments()->Add(whole.segments().begin() + first,
+                                 whole.segments().begin() + first + leg.segment_count());
+  return line;
+}
+
 }  // namespace
 
 std::shared_ptr<const Arrivals> SharedArrivals::of(const map::Map& map) {
@@ -71,7 +98,44 @@ void SnapshotChecker::use(const map::Map& map) {
   dijkstra_.emplace(*arrivals_);
 }
 
+Result<Coverage> SnapshotChecker::check_tour(const Under& under, const sim::pb::RecordLine& call) {
+  const v1::RouteRequest& request = call.route().request();
+  const v1::RouteResponse& answer = call.route().answer();
+  if (!call.route().has_answer())
+    fail(Code::kUnimplemented, "a route with dwellMs that was not found does not tell when its legs leave");
+  int64_t segments = 0, driving_ms = 0, arrival_ms = 0;
+  double distance_m = 0;
+  for (const v1::Leg& leg : answer.legs()) segments += leg.segment_count();
+  if (answer.legs().empty() || answer.legs_size() + 1 != request.points_size() || segments != answer.segments_size())
+    return error(Code::kDataLoss, "the legs do not fit the points or the segments");
+  if (answer.depart_unix_ms() == 0 ||
+      (request.depart_unix_ms() != 0 && request.depart_unix_ms() != answer.depart_unix_ms()))
+    return error(Code::kDataLoss, "the route does not start when it was asked to");
+
+  Coverage all;
+  for (int index = 0, first = 0; index < answer.legs_size(); ++index) {
+    const v1::Leg& leg = answer.legs(index);
+    arrival_ms += request.points(index).dwell_ms();
+    const bool leaves_at_once = index == 0 && arrival_ms == 0;
+    const int64_t departure = leaves_at_once ? request.depart_unix_ms() : answer.depart_unix_ms() + arrival_ms;
+    const Result<Coverage> own = check(under, leg_of_tour(call, index, first, departure));
+    if (!own) return error(own.error().code, "the leg from points[{}]: {}", index, own.error().message);
+    all = {all.pairs + own->pairs, 0, all.crosses_regions || own->crosses_regions};
+    first += static_cast<int>(leg.segment_count());
+    distance_m += leg.distance_m();
+    driving_ms += leg.duration_ms();
+    arrival_ms += leg.duration_ms();
+    if (arrival_ms != leg.arrival_ms())
+      return error(Code::kDataLoss, "leg {} arrives after {} ms, not {}", index, arrival_ms, leg.arrival_ms());
+  }
+  if (driving_ms != answer.duration_ms() || !(std::abs(distance_m - answer.distance_m()) < 0.005))
+    return error(Code::kDataLoss, "the route's time or length is not the sum of its legs'");
+  const auto last = under(MetricId::parse(answer.legs().rbegin()->metric()).value().of_costs());
+  return check_line(last->map, answer).map([&] { return all; });
+}
+
 Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::RecordLine& call) {
+  if (client::has_dwells(call.route().request())) return check_tour(under, call);
   Result<MetricId> asked = call.has_matrix() ? metric_of(call.matrix().request()) : metric_of(call.route().request());
   if (!asked) return error_of(asked);
   const MetricId of_asked_time = asked->of_costs();

@@ -35,6 +35,8 @@ class SnapshotChecker {
   Result<Coverage> check(const Under& under, const sim::pb::RecordLine& call);
 
  private:
+  // A route with dwells. Each leg must be right as a trip that leaves after the stop before it.
+  Result<Coverage> check_tour(const Under& under, const sim::pb::RecordLine& call);
   void use(const map::Map& map);
 
   SharedArrivals& shared_;

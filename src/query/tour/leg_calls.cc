@@ -1,0 +1,76 @@
+#include "query/tour/leg_calls.h"
+
+#include "closures/arrival_copies.h"
+#include "map/geometry.h"
+#include "query/navigate/barriers_ahead.h"
+#include "query/regions/region_work.h"
+#include "query/staging/shelf.h"
+#include "snapshot/format.h"
+
+namespace kestrel::query {
+namespace {
+
+// A vehicle leaves from where it stands. That is the point's own place, unless barriers moved the earlier leg's end.
+void start_where_arrived(const map::Map& map, map::Position arrived, bool goes_straight, map::Snap& start) {
+  const map::Position here{map.original_of(arrived.segment), arrived.offset};
+  if (!goes_straight && std::ranges::count(start.positions(), here) > 0) return;
+  start = {.place = map::pose_at(map, here).place};
+  if (goes_straight) {
+    start.add({map::segment_after_stop(map, arrived.segment), arrived.offset});
+    return;
+  }
+  start.add(here);
+  if (const map::Position turned = map::turned_round(map, here); turned.segment.valid()) start.add(turned);
+}
+
+}  // namespace
+
+RouteJob job_for(const Staged& staged, const FastestLeg& call) {
+  const map::Map& map = staged.costs.map().of(profile_in(call.route));
+  const auto edit = [&](map::Snap& start) {
+    if (call.arrived)
+      start_where_arrived(map, closures::on_map(map, *call.arrived), call.route.continue_straight(), start);
+  };
+  RouteJob job{staged.costs, call.route, snapshot::snap_rule_of(staged.snapshot->manifest), {.snapped = edit}};
+  job.tell_shut_ways_of(staged);
+  return job;
+}
+
+PlannedLegJob job_for(const Staged& staged, const PlannedLeg& call) { return {staged.costs, call}; }
+
+PlannedLegJob::PlannedLegJob(const overlay::Costs& costs, const PlannedLeg& call)
+    : costs_(costs),
+      map_(costs.map().of(profile_in(call.route))),
+      call_(call),
+      segments_(closures::all_on_map(map_, call.numbers)) {
+  map::append_path_points(map_, segments_, call.start_offset, call.end_offset, line_);
+  for (const SegmentId id : segments_) {
+    if (const RegionId region = map_.region_of(id); regions_.empty() || regions_.back() != region)
+      regions_.push_back(region);
+  }
+}
+
+bool PlannedLegJob::solve_here(const overlay::Costs& costs, overlay::Search& /*search*/) {
+  std::optional<std::vector<map::Weight>> weights = held_weights(costs, segments_);
+  if (weights) weights_ = std::move(*weights);
+  return weights.has_value();
+}
+
+net::Task<Result<>> PlannedLegJob::solve(AcrossRegions& regions) {
+  Result<std::vector<map::Weight>> weights = co_await regions.weights(segments_);
+  if (!weights) co_return error_of(weights);
+  weights_ = std::move(*weights);
+  co_return Result<>{};
+}
+
+Result<v1::RouteResponse> PlannedLegJob::reply() {
+  Response response;
+  response.set_duration_ms(std::min<uint64_t>(time_of_leg(map_, path(), weights_), overlay::kNoPath));
+  if (!allows_leg(map_, costs_.barriers, path(), weights_)) return response;
+  v1::Leg& leg = *response.add_legs();
+  leg.set_duration_ms(response.duration_ms());
+  leg.set_distance_m(static_cast<double>(path().length_cm(map_)) / 100);
+  return response;
+}
+
+}  // namespace kestrel::query
