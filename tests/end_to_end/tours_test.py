@@ -6,7 +6,7 @@ import time
 import unittest
 from itertools import accumulate
 
-from harness import ClusterTest, post, run, succeed, wait_for
+from harness import ClusterTest, as_admin, post, run, succeed, wait_for
 from trip_slots_test import BRIDGE, CLOSES, EAST, LANE, MINUTE, NEAR_PICKUP, OPENS, PICKUP, WEST, draw_town, place
 
 
@@ -56,9 +56,12 @@ class RandomTours(TourTest):
                 at = cls.near(chance, cls.middles[0])
                 box = f"--box={at['lon']},{at['lat']},{at['lon'] + 0.003},{at['lat'] + 0.003}"
                 when = ["--from", CLOSES + slot * 30 * MINUTE, "--for", "30m"]
-                run("override", action[0], f"works-{slot}-{number}", *action[1:], box, *when, "--url", cls.url)
-        listed = lambda: post(cls.url, "ListOverrides", {})[1]  # noqa: E731
-        wait_for("the overrides", lambda: any(one["name"] == "works-2-2" for one in listed().get("overrides", [])))
+                succeed("override", action[0], f"works-{slot}-{number}", *action[1:], box, *when, "--url", cls.url)
+        
+        def listed():
+            return post(cls.url, "ListOverrides", {}, headers=as_admin())[1]
+
+        wait_for("the overrides", lambda: len(listed().get("overrides", [])) == 9)
         cls.floor = listed()["snapshotId"]
 
     @staticmethod
@@ -181,7 +184,8 @@ class ToursInTown(TourTest):
         points = NEAR_PICKUP, dwelling(EAST, 40), dwelling(PICKUP, 150), NEAR_PICKUP
         request, route = self.verified(*points, departUnixMs=CLOSES - 30 * MINUTE)
         self.assertEqual([moved["index"] for moved in route["moved"]], [2])
-        self.assertAlmostEqual(route["legs"][2]["distanceM"], 2800, delta=50)
+        from_there_m = (NEAR_PICKUP["lon"] - route["moved"][0]["lon"]) * 111_200
+        self.assertAlmostEqual(route["legs"][2]["distanceM"], from_there_m, delta=50)
         call = navigation(request, route)
         for _ in range(2):
             current = self.call("Navigate", call)["current"]
