@@ -57,7 +57,7 @@ class RandomTours(TourTest):
                 box = f"--box={at['lon']},{at['lat']},{at['lon'] + 0.003},{at['lat'] + 0.003}"
                 when = ["--from", CLOSES + slot * 30 * MINUTE, "--for", "30m"]
                 succeed("override", action[0], f"works-{slot}-{number}", *action[1:], box, *when, "--url", cls.url)
-        
+
         def listed():
             return post(cls.url, "ListOverrides", {}, headers=as_admin())[1]
 
@@ -96,8 +96,8 @@ class RandomTours(TourTest):
                 clock += leg.get("durationMs", 0)
                 self.assertEqual(leg.get("arrivalMs", 0), clock)
                 own, segments = segments[: leg["segmentCount"]], segments[leg["segmentCount"] :]
-                # A vehicle that was stopped short of a point leaves from there, as `verify` checks.
-                if index == 0 or all(moved["index"] != index for moved in route.get("moved", [])):
+                # `verify` checks the legs to and from a stop that was moved.
+                if all(moved["index"] not in (index, index + 1) for moved in route.get("moved", [])):
                     trip = self.call("Route", alone)
                     self.assertEqual((leg.get("durationMs"), own), (trip.get("durationMs"), trip["segments"]))
                     self.assertEqual(leg.get("metric"), trip["snapshot"].get("metric"))
@@ -213,6 +213,31 @@ class ToursInTown(TourTest):
         for more in {"arriveUnixMs": CLOSES}, {"points": [WEST, dwelling(EAST, 1441), WEST]}:
             status, reply = post(self.url, "Route", {"points": points} | more)
             self.assertEqual((status, "dwellMs" in reply["message"]), (400, True))
+
+
+class ToursByOneWayLoop(TourTest):
+    """A one-way loop leaves a street at 200 m and rejoins it at 700 m. Its way back is closed."""
+
+    query_nodes = 1
+
+    @classmethod
+    def draw_roads(cls):
+        places = [(0, 0), (2, 0), (7, 0), (30, 0), (2, 3), (7, 3)]
+        lines = ['<node id="{}" lon="{lon}" lat="{lat}"/>'.format(id, **place(*at)) for id, at in enumerate(places, 1)]
+        for id, (nodes, one_way) in enumerate([([1, 2, 3, 4], "no"), ([2, 5], "yes"), ([5, 6], "no"), ([6, 3], "yes")]):
+            lines += [f'<way id="{id + 1}">', *(f'<nd ref="{node}"/>' for node in nodes)]
+            lines += [f'<tag k="highway" v="primary"/><tag k="oneway" v="{one_way}"/></way>']
+        (cls.folder / "town.osm").write_text(f'<osm version="0.6">{"".join(lines)}</osm>')
+        return cls.folder / "town.osm"
+
+    def test_no_stop_is_made_where_the_vehicle_could_not_leave(self):
+        succeed("override", "close", "works", "--way", 4, "--from", CLOSES, "--for", "2h", "--url", self.url)
+        way_out = {"points": [place(4, 3), EAST], "departUnixMs": CLOSES}
+        wait_for("the closure", lambda: post(self.url, "Route", way_out)[0] == 404)
+        request, route = self.verified(WEST, dwelling(place(4, 3), 5), EAST, departUnixMs=CLOSES)
+        self.assertEqual([moved["index"] for moved in route["moved"]], [1])
+        advice = self.call("Navigate", navigation(request, route))
+        self.assertEqual((times(advice["current"]), times(advice["best"])), (times(route), times(route)))
 
 
 if __name__ == "__main__":

@@ -42,10 +42,10 @@ bool is_drivable(const map::Map& map, const map::Path& leg) {
   return leg.segments.size() > 1 || leg.start_offset <= leg.end_offset;
 }
 
-bool was_moved(const pb::Token& token, const map::Pin& point, size_t legs_after) {
-  return std::ranges::any_of(token.moved_stops(), [&](const pb::Token::MovedStop& stop) {
-    return stop.legs_after() == legs_after && Coordinate{stop.asked().x(), stop.asked().y()} == point.place;
-  });
+bool was_asked(const pb::Token& token, const map::Pin& point, size_t legs_after) {
+  if (std::cmp_greater_equal(legs_after, token.asked_stops_size())) return false;
+  const pb::Token::Spot& asked = token.asked_stops().rbegin()[static_cast<ptrdiff_t>(legs_after)];
+  return Coordinate{asked.x(), asked.y()} == point.place;
 }
 
 // The token's legs, or none unless they can be driven and their last ones lead to these stops and ends.
@@ -66,9 +66,9 @@ std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token
   std::ranges::reverse(legs);
   if (legs.size() <= stops.size()) return {};
   if (ground.is_bygone) return legs;
-  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset) && !was_moved(token, destination, 0)) return {};
+  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset) && !was_asked(token, destination, 0)) return {};
   for (size_t stop = 0, leg = legs.size() - 1 - stops.size(); stop < stops.size(); ++stop, ++leg) {
-    if (was_moved(token, stops[stop], stops.size() - stop)) continue;
+    if (was_asked(token, stops[stop], stops.size() - stop)) continue;
     const std::vector<map::Position> places = places_of_stop(ground.map, ground.barriers, stops[stop]);
     if (!is_among(ground.map, places, legs[leg].segments.back(), legs[leg].end_offset) ||
         !is_among(ground.map, places, legs[leg + 1].segments.front(), legs[leg + 1].start_offset)) {

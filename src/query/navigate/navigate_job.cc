@@ -66,7 +66,10 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
   route->set_continue_straight(trip.continue_straight);
   route->mutable_points()->MergeFrom(request.stops());
   *route->add_points() = request.destination();
-  if (client::has_dwells(request)) route->mutable_points()->DeleteSubrange(2, request.stops_size());
+  if (client::has_dwells(request)) {
+    route->mutable_points()->DeleteSubrange(2, request.stops_size());
+    RouteJob::set_goes_on(*route, !request.stops().empty());
+  }
   route->set_with_steps(request.with_steps());
   route->set_with_positions(true);
   route->set_profile(request.profile());
@@ -292,7 +295,7 @@ void NavigateJob::hand_on(const SegmentId* first_needed, v1::Remainder& remainde
   if (!has_level_3()) return client::has_dwells(request_) ? void() : remainder.clear_legs();
   pb::Token token = progress().token;
   token.set_continue_straight(trip_.continue_straight);
-  *token.mutable_moved_stops() = trip_.moved_stops;
+  *token.mutable_asked_stops() = trip_.asked_stops;
   set_sent(segments, passed, token);
   remainder.set_progress(text_of(map_, token));
 }

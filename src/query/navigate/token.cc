@@ -10,7 +10,7 @@
 namespace kestrel::query {
 namespace {
 
-// The 499 legs that a route may have take half of this.
+// The 499 legs that a route may have take half of this, and a tour's stops another quarter.
 constexpr size_t kLongestTokenText = 32'768;
 
 uint64_t token_checksum(const map::Map& map, std::string_view fields) { return hash64(fields, hash64(map.id())); }

@@ -12,7 +12,7 @@ namespace {
 void follow_as_sent(const Ground& ground, const v1::NavigateRequest& request, Trip& trip) {
   const std::optional<Remembered> remembered = read_token(ground.map, request.progress(), trip.segments);
   trip.continue_straight = request.continue_straight() || (remembered && remembered->token.continue_straight());
-  if (remembered) trip.moved_stops = remembered->token.moved_stops();
+  if (remembered) trip.asked_stops = remembered->token.asked_stops();
   trip.progress = find_progress(ground, request, trip.segments, remembered ? &*remembered : nullptr);
 }
 
@@ -42,7 +42,7 @@ void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateReq
                     carried->segments.size()};
   afresh.token.set_stops(request.stops_size());
   afresh.token.set_is_followed(true);
-  *afresh.token.mutable_moved_stops() = trip.moved_stops = before.moved_stops;
+  *afresh.token.mutable_asked_stops() = trip.asked_stops = before.asked_stops;
   trip.segments = std::move(carried->segments);
   Progress progress = find_progress(ground, request, trip.segments, &afresh);
   trip.is_carried_over = progress.problem == "";

@@ -16,7 +16,7 @@ struct Trip {
   // Whether those are what is left of a route of another map, and not the request's.
   bool is_carried_over = false;
   bool continue_straight = false;
-  google::protobuf::RepeatedPtrField<pb::Token::MovedStop> moved_stops;
+  google::protobuf::RepeatedPtrField<pb::Token::Spot> asked_stops;
   Progress progress;
 };
 

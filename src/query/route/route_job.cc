@@ -86,7 +86,8 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
     }
     const auto is_cut_off = [&](map::Position at) { return costs.barriers.is_cut_off(map_, at.segment); };
     if (role == Role::kEnd && std::ranges::all_of(snaps[point].positions(), is_cut_off)) cut_off_end_ = snaps[point];
-    snapped.clear_barriers(costs, point, role, "point", point, moved_);
+    const bool goes_on = role == Role::kEnd && request.points(point).dwell_ms() != 0;
+    snapped.clear_barriers(costs, point, goes_on ? Role::kWaypoint : role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
     stops_.push_back({point, snaps[point], snaps[point]});
   }

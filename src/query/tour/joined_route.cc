@@ -87,13 +87,11 @@ void extend_progress(const map::Map& map, const v1::RouteRequest& request, v1::R
   token.set_stops(legs.size() - 1);
   token.mutable_places(0)->set_segments(segments.size());
   if (token.has_after_way_out()) token.set_after_way_out(token.after_way_out() + later);
-  for (const v1::Moved& moved : whole.moved()) {
-    if (moved.index() == 0) continue;
-    const Coordinate asked = client::place_of(request.points(static_cast<int>(moved.index())));
-    pb::Token::MovedStop& stop = *token.add_moved_stops();
-    stop.set_legs_after(legs.size() - moved.index());
-    stop.mutable_asked()->set_x(asked.x);
-    stop.mutable_asked()->set_y(asked.y);
+  for (int point = 1; point < request.points_size(); ++point) {
+    const Coordinate asked = client::place_of(request.points(point));
+    pb::Token::Spot& stop = *token.add_asked_stops();
+    stop.set_x(asked.x);
+    stop.set_y(asked.y);
   }
   whole.set_progress(text_of(map, token));
 }

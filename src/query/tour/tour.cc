@@ -42,6 +42,7 @@ class Itinerary {
     FastestLeg call{leaving_at(depart_unix_ms)};
     *call.route.add_points() = request_.points(leg);
     *call.route.add_points() = request_.points(leg + 1);
+    RouteJob::set_goes_on(call.route, leg + 2 < request_.points_size());
     call.route.set_with_positions(true);
     call.route.set_with_segment_times(request_.with_segment_times());
     call.route.set_with_steps(request_.with_steps());
@@ -68,6 +69,11 @@ class Itinerary {
       FastestLeg call = fastest_leg(leg, start_ms_ + leaves_ms);
       call.arrived = client::position_of(whole.legs(leg - 1).end());
       Solved<v1::RouteResponse> found = co_await answer(call);
+      // The way of arriving was chosen without regard to this leg, so it must not be what makes the tour impossible.
+      if (found && !*found && found->error().code == Code::kNotFound && call.route.continue_straight()) {
+        call.route.set_continue_straight(false);
+        found = co_await answer(call);
+      }
       if (!found) co_return failure_of<void>(found);
       if (!*found) co_return Solved<void>{tl::in_place, tl::unexpected{as_error_of_tour(found->error(), leg)}};
       v1::RouteResponse& own = **found;

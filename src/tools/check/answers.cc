@@ -55,6 +55,7 @@ class Checker {
 
   // For a call that may be one leg of a tour.
   Checker&& of(const sim::pb::RecordLine& call) && {
+    goes_on_ = call.route().goes_on();
     has_line_ = !call.route().is_leg_of_tour();
     if (call.route().has_arrived()) arrived_ = client::position_of(call.route().arrived());
     return std::move(*this);
@@ -222,6 +223,7 @@ class Checker {
   // The ways to pass any point but the first.
   std::vector<Stop> stops_for(const v1::RouteRequest& request, int index) const {
     const v1::Point& point = request.points(index);
+    if (goes_on_) return {{arrivals_to_go_on(map_, point, rule_, weights_.barriers()), {}}};
     const Positions arrivals = arrivals_at(map_, point, rule_, weights_.barriers());
     if (index + 1 == request.points_size()) return {{arrivals, {}}};
     if (!has_lone_legs_) return stops_at(map_, point, rule_, weights_.barriers(), request.continue_straight());
@@ -314,6 +316,7 @@ class Checker {
   const map::SnapRule& rule_;
   // Each leg starts where a trip from its first point would, wherever the last has ended.
   const bool has_lone_legs_;
+  bool goes_on_ = false;
   bool has_line_ = true;
   std::optional<map::Position> arrived_;
   size_t pairs_ = 0;

@@ -55,6 +55,11 @@ Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::Sn
   return arrivals_of(map, barriers, place(map, point, rule, barriers, closures::end_clear_of));
 }
 
+Positions arrivals_to_go_on(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
+                            const map::MapBarriers& barriers) {
+  return arrivals_of(map, barriers, place(map, point, rule, barriers, closures::waypoint_clear_of));
+}
+
 Positions departures_after(const map::Map& map, map::Position arrived, bool goes_straight, const v1::Point& point,
                            const map::SnapRule& rule, const map::MapBarriers& barriers) {
   const SegmentId segment = closures::on_map(map, arrived.segment);

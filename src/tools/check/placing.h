@@ -13,6 +13,9 @@ Positions departures_at(const map::Map& map, const v1::Point& point, const map::
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule,
                       const map::MapBarriers& barriers = {});
 
+// Where a leg of a tour may end, if another follows.
+Positions arrivals_to_go_on(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
+                            const map::MapBarriers& barriers);
 // Where a leg of a tour may start, if the one before has ended at `arrived`.
 Positions departures_after(const map::Map& map, map::Position arrived, bool goes_straight, const v1::Point& point,
                            const map::SnapRule& rule, const map::MapBarriers& barriers);

@@ -54,6 +54,7 @@ sim::pb::RecordLine leg_of_tour(const sim::pb::RecordLine& tour, int index, int 
   sim::pb::RouteCall& call = *line.mutable_route();
   const v1::RouteResponse& whole = tour.route().answer();
   call.set_is_leg_of_tour(true);
+  call.set_goes_on(index + 1 < whole.legs_size());
   if (index > 0) *call.mutable_arrived() = whole.legs(index - 1).end();
 
   v1::RouteRequest& request = *call.mutable_request() = tour.route().request();
@@ -118,7 +119,15 @@ Result<Coverage> SnapshotChecker::check_tour(const Under& under, const sim::pb::
     arrival_ms += request.points(index).dwell_ms();
     const bool leaves_at_once = index == 0 && arrival_ms == 0;
     const int64_t departure = leaves_at_once ? request.depart_unix_ms() : answer.depart_unix_ms() + arrival_ms;
-    const Result<Coverage> own = check(under, leg_of_tour(call, index, first, departure));
+    sim::pb::RecordLine alone = leg_of_tour(call, index, first, departure);
+    Result<Coverage> own = check(under, alone);
+    if (!own && request.continue_straight()) {
+      // The vehicle turns round if it has no route otherwise.
+      sim::pb::RecordLine not_found = alone;
+      not_found.mutable_route()->clear_answer();
+      alone.mutable_route()->mutable_request()->clear_continue_straight();
+      if (check(under, not_found)) own = check(under, alone);
+    }
     if (!own) return error(own.error().code, "the leg from points[{}]: {}", index, own.error().message);
     all = {all.pairs + own->pairs, 0, all.crosses_regions || own->crosses_regions};
     first += static_cast<int>(leg.segment_count());
