@@ -26,6 +26,7 @@ untuned study that came before this code.
 | [Batches](batches.md), [lengths of a table](table-lengths.md), [counts](counts.md) | Many calls in one; unpacking paths cell by cell; budgets of instructions in CI |
 | [The served call](served-call.md), [allocations and leaves](call-bookkeeping.md) | A matching call's budget and floors, and what makes it wait |
 | [Many metrics](many-metrics.md) | Departures and avoided roads, customized on demand |
+| [Tours](tours.md), [drivers who must finish first](via.md) | Each leg as a trip of its own, under its own slot |
 | [Alternatives](alternatives.md), [isochrones](isochrones.md), [steps](steps.md) | Further routes; from times to areas; signs, tolls and stops |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |

@@ -1,0 +1,48 @@
+# Tours: a time for each stop
+
+## The problem
+
+A route was one trip under one slot. A tour of 20 stops from 06:00 took 88 minutes as one route, and 97 leg by leg. `Navigate` had no service times, and could not go in a `Batch`.
+
+## The design
+
+| Option | Outcome |
+|---|---|
+| One search over all legs, each under its slot | A leg's slot depends on the earlier legs' times, so the ways to pass a stop would each have their own. Not built |
+| Independent calls between the points | A stop that a closure moves is left from another place than it was reached, and `Navigate` refuses a route with such a jump. Not built |
+| Each leg is an `Attempt` of its own, which starts where the last one ended | Chosen. Slots, regions, paging and ages are those of a single call, and are not written again |
+
+`Navigate` follows the driver over the whole route, but times and searches only the way to the next stop. `Tour` adds the best later legs, and times the planned ones under their own slots.
+Under the metric for now, a street that opens before the van gets there would have been `closed` on every call. A planned leg that is also the best one, and leaves at the same time, is not timed twice.
+
+A tour that leaves now counts from the node's clock, and the reply states that time. `kestrel verify` needs it to know each leg's slot. So a tour that was not found cannot be checked.
+
+`arriveUnixMs` is refused. Legs would have to be found backwards, while each must start where the last one ended.
+
+## What went wrong
+
+Tours of 3 to 7 points were tried on Porto, with 40 other blocks closed in each half hour. The generated map had shown none of these.
+
+| Of 600 tours | First version | Cause and cure |
+|---|---|---|
+| No route, though the same points without dwells had one | 48, and now 24 | A leg ended where a pickup may, in streets that cannot be left. It now ends as a waypoint does. In 22 of the rest the single call has no route either, as when a closure begins during the stop |
+| No route only with `continueStraight` | 1, and now 0 | The fastest arrival faced the wrong way. The vehicle now turns round as a last resort |
+| `other_destination` at the start | 1, and now 0 | The stops were placed again under the barriers of another time. The token now has the points that were asked for |
+
+## Measured
+
+Milliseconds over JSON, with a new connection for each call, on Porto and a crowded machine. Three runs in turn, with their slots already made.
+
+| Points | Slots | With dwells | Without | A call for each leg | The first call |
+|---|---|---|---|---|---|
+| 3 | 1 | 1.7, 3.6, 4.0 | 4.0, 2.7, 3.2 | 7.5, 4.6, 1.8 | 148 |
+| 21 | 7 | 2.7, 2.7, 2.7 | 2.1, 2.0, 2.1 | 21, 22, 21 | 193 |
+| 200 | 36 | 368, 210, 401 | 14, 22, 14 | 294, 436, 203 | 751 |
+
+The last row was not explained. Its 36 slots may be more than the node keeps. Each leg also decodes the line so far to join its own, which grows with the square of the legs.
+
+From Python, 500 `Navigate` calls took 463, 400 and 345 ms as one `Batch`, and 2,595, 2,461 and 2,461 ms in turn.
+
+## Tests
+
+`tours_test.py` holds random tours against single calls and `kestrel verify`. `python_fields_test.py` takes each field out of a reply in turn, and expects the Python answer to change.
