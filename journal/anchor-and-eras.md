@@ -33,7 +33,7 @@ The mark is a cluster, a node and two rising numbers, in `base/anchor.h`, so tha
 
 - A machine that is rolled back in place, with its anchor and on the same devices, has the same state and gets the same messages as one that lost power at that moment. The brief asks that one to
   restart with one peer of two. So both do, unless `--cautious-restart` is set. Query nodes still stop the store if they can. `LostData.GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo` is the expected failure.
-- A power cut can take the last 0.2 s of marks with it, or [5 s under a light feed](lasting-votes.md#the-anchors-syncs). A volume's snapshot that lacks only the batches of that time is then the same case. Orders are not affected, unless a holder's anchor takes over 0.5 s to sync.
+- A power cut can take the last 0.2 s of marks with it. A volume's snapshot that lacks only the batches of that time is then the same case. Orders are not affected, unless a holder's anchor takes over 0.5 s to sync.
 
 ## Eras
 

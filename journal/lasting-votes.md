@@ -74,9 +74,10 @@ A town of 500 drivers sends ten batches a second to the default `kestrel up`. Th
 | Three runs of 20 s each, in turn | All nodes | Of which votes |
 |---|---|---|
 | Before | 25.5, 23.9, 25.6 | None |
-| With kept votes and the paced anchor | 20.6, 21.5, 20.6 | 0.21 |
+| With kept votes and a slower pace for the anchor, which does not ship | 20.6, 21.5, 20.6 | 0.21 |
 
-One run with kept votes alone gave 25.4.
+One run with kept votes alone, which is what ships, gave 25.4.
 
-The anchor was synced five times a second under any feed, at a page each time. It now is so only after rare writes or 64 KiB, and otherwise every 5 s. So under a steady trickle, a power cut can hide a restored volume that lacks only the last 5 s of batches, where that was 0.2 s. Orders are not affected.
+The anchor is synced five times a second under any feed, at a page each time. The pace synced it so only after rare writes or 64 KiB, and otherwise every 5 s.
+It was taken back, and is kept as `experiments/anchor_pace.patch`. Under a steady trickle it let a power cut hide a restored volume that lacks the last 5 s of confirmed batches, where the limit is 0.2 s. A fifth fewer writes is not worth that.
 What stands in the way of 3 GB is the log: each acknowledged batch syncs at least a page on each of three nodes, which is 10.6 GB a day at this rate.

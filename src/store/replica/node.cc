@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "store/hello.h"
-#include "store/replica/anchor_pace.h"
 #include "store/replica/survey.h"
 
 namespace kestrel::store {
@@ -12,6 +11,8 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kNodeRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
+// A power cut can leave the anchor behind by this much, so a volume's snapshot from that time is not noticed.
+constexpr Duration kAnchorSyncPeriod = 200ms;
 constexpr Duration kRivalSearchPeriod = 1s;
 
 Node::Start start_after(const Error& failure) {
@@ -231,12 +232,12 @@ net::Task<> Node::stop_for_rivals() {
 }
 
 net::Task<> Node::keep_anchor_synced() {
-  for (AnchorPace pace;; co_await scope_.sleep(AnchorPace::kLookEvery)) {
-    if (!pace.take_turn(storage_.counted_bytes(), scope_.now()) && anchor_failure_.empty()) continue;
+  while (true) {
     const Result<> synced = co_await storage_.sync_anchor();
     if (synced) roster_.note_anchor_synced();
     if (!synced && anchor_failure_.empty()) spdlog::warn("store: {}", synced.error().message);
     anchor_failure_ = synced ? "" : synced.error().message;
+    co_await scope_.sleep(kAnchorSyncPeriod);
   }
 }
 

@@ -138,7 +138,6 @@ void Storage::on_written(const Result<>& result) {
   if (failed_) return;
   sync_times_[syncs_++ % sync_times_.size()] = busy_for();
   sequence_ += writing_->advances_sequence;
-  counted_bytes_ += writing_->bytes;
   // A waiter may add others, which must not pass the ones before them.
   for (size_t index = 0; index < writing_->waiters.size(); ++index) {
     const Callback<void()> waiter = std::move(writing_->waiters[index]);

@@ -55,8 +55,6 @@ class Storage {
 
   // Counts the synced writes over the life of the disk. An old copy of the disk has a lower one.
   uint64_t sequence() const { return sequence_; }
-  // Of all the values that put() has synced since the start.
-  uint64_t counted_bytes() const { return counted_bytes_; }
   // Until then no write counts, or those that a start makes as it loads would pass for the last that an old disk lacks.
   // From then on, each write that counts leaves this mark in the anchor, with its sequence. The mark's epoch must be
   // stored in the same turn of the loop.
@@ -99,7 +97,6 @@ class Storage {
   std::function<void(const Error&)> on_failure_;
   bool failed_ = false;
   uint64_t sequence_ = 0;
-  uint64_t counted_bytes_ = 0;
   std::optional<AnchorMark> mark_;
   std::optional<Group> writing_;
   Group next_;
