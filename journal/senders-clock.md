@@ -11,11 +11,11 @@ The calendar says how late a fix is, and for how long all nodes were down. Two f
 ## The design
 
 Nothing arrives before it is made. So each ingest node keeps the upper quartile of its senders' times against its `CLOCK_BOOTTIME` (`snapshot/senders_clock.h`), from one probe in 64 and from each vendor's file.
-Nodes pass that on in the calendar's poll, and take the greatest. The manifest's timeline records it for each run.
+Nodes pass that on in the calendar's poll, and take the greatest, leaving out a node whose senders fell silent over a minute before another's. The manifest's timeline records it for each run.
 
 | Use | Rule |
 |---|---|
-| How late a fix is | A step back of the calendar is taken back as far as the senders deny it, by at most 15 minutes |
+| How late a fix or a vendor's file is | A step back of the calendar is taken back as far as the senders deny it, by at most 15 minutes |
 | A vendor's file from an earlier run | It stays in use, marked, until senders have been heard in this run. From then on it is as old as the calendar or the senders say, whichever is more |
 
 ## Options
@@ -36,10 +36,18 @@ Only the chosen ones were built.
 
 ## What stays
 
-- A lone late feed, and clocks that have been slow from the start, still look prompt. A vendor's own lateness is judged by the calendar alone.
-- If the calendar once stepped back, and a quarter of one node's fixes come from fast clocks, right phones look late by the lesser of the two.
+- A lone late feed, and clocks that have been slow from the start, still look prompt.
+- Time that the clocks lose in a power cut [is not taken back](bugs/clocks-downtime-hides-a-late-feed.md).
+- If the calendar once stepped back, and a quarter of one node's fixes come from fast clocks, right phones look late by the lesser of the two, until a minute after that has ended.
+- Such clocks also make a vendor's file from before a power cut look older, for good. They look just like right phones beside a slow calendar, so this takes the safe side.
 - While a step is taken back, an owner notices a car that has gone silent in a tunnel that much later, as it goes by the calendar for that.
 - A file from a backup is never dated, as the old cluster's calendar and its vendors' clocks may all have been ahead.
+
+## Two faults of the first design
+
+- A node's last reading counted for ever. One rejected probe from a fast phone, at a node that was otherwise idle or was then lost, made all fixes look late by any step back that the calendar had ever made.
+  `AFastPhoneThatHasGoneMakesNoFixLateThoughTheCalendarWasOnceCorrected` failed on 8 seeds of 8. Demanding some number of samples was weighed on paper: just after a start, a late feed at a busy node would then outvote a prompt one.
+- A vendor's lateness was judged by the calendar alone, so a step back hid it even beside prompt probes. `NoStepBackHidesHowLateAFileIs` shows that.
 
 ## Tests
 

@@ -37,8 +37,10 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
     const std::optional<Timekeeper::Run> run = timekeeper_.run();
     reply.set_resumed_stamp_ms(run ? to_ms(run->resumed) : -1);
     if (run && timekeeper_.has_dates()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
-    if (const std::optional<int64_t> offset_ms = senders_.offset_ms())
-      reply.set_senders_unix_ms(boot_ms() + *offset_ms);
+    if (const std::optional<SendersClock::Reading> senders = senders_.reading()) {
+      reply.set_senders_unix_ms(boot_ms() + senders->offset_ms);
+      reply.set_senders_silent_ms(to_ms(scope_.now() - senders->heard));
+    }
     call.reply(reply);
   });
   scope_.spawn(keep_asking());
@@ -80,7 +82,9 @@ Result<Calendar::Now> Calendar::now() const {
 
 std::optional<int64_t> Calendar::senders_lead_ms(Moment now) const {
   const std::lock_guard lock{mutex_};
-  const std::optional<int64_t> offset_ms = std::max(senders_.offset_ms(), peers_senders_offset_ms_);
+  std::vector<SendersClock::Reading> readings = peers_senders_;
+  if (const std::optional<SendersClock::Reading> own = senders_.reading()) readings.push_back(*own);
+  const std::optional<int64_t> offset_ms = senders_offset_ms(readings);
   return offset_ms ? std::optional{boot_ms() + *offset_ms - to_ms(now.stamp)} : std::nullopt;
 }
 
@@ -119,9 +123,10 @@ void Calendar::follow_calendar() {
 
 void Calendar::keep_time() {
   const std::lock_guard lock{mutex_};
-  peers_senders_offset_ms_.reset();
-  for (const auto& [url, reading] : readings_)
-    peers_senders_offset_ms_ = std::max(peers_senders_offset_ms_, reading.senders_offset_ms);
+  peers_senders_.clear();
+  for (const auto& [url, reading] : readings_) {
+    if (reading.senders) peers_senders_.push_back(*reading.senders);
+  }
   follow_calendar();
   if (!timekeeper_.run() && !timeless_since_) timeless_since_ = scope_.now();
   if (!timekeeper_.run() && may_resume()) timekeeper_.resume(unix_ms(), scope_.now());
@@ -175,7 +180,8 @@ void Calendar::ask(const std::string& url) {
     if (!reply || round_trip >= kTimeout) return;
     const int64_t read_ms = to_ms(sent.time_since_epoch() + round_trip / 2);
     Reading& reading = readings_[url] = {reply->unix_ms() - read_ms, sent};
-    if (reply->senders_unix_ms() != 0) reading.senders_offset_ms = reply->senders_unix_ms() - read_ms;
+    if (reply->senders_unix_ms() != 0)
+      reading.senders = {reply->senders_unix_ms() - read_ms, sent - reply->senders_silent_ms() * 1ms};
     // A peer that gives no stamp follows the calendar, as this node then does too.
     const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
     if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {

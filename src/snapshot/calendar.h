@@ -69,7 +69,7 @@ class Calendar {
     int64_t offset_ms = 0;
     Instant taken;
     // Likewise for the clock of its senders.
-    std::optional<int64_t> senders_offset_ms;
+    std::optional<SendersClock::Reading> senders;
   };
 
   struct Votes {
@@ -109,7 +109,7 @@ class Calendar {
   // Other threads read the timekeeper and the peers' senders.
   mutable std::mutex mutex_;
   Timekeeper timekeeper_;
-  std::optional<int64_t> peers_senders_offset_ms_;
+  std::vector<SendersClock::Reading> peers_senders_;
   // Since then, this node has known of no run of the cluster's time.
   std::optional<Instant> timeless_since_;
   net::Scope scope_;

@@ -180,6 +180,25 @@ TEST_P(OneTime, NoStepBackHidesALateFeedBesideAPromptOne) {
   EXPECT_GT(dated, 50);
 }
 
+// The node that heard it gets no other probes, or is lost.
+TEST_P(OneTime, AFastPhoneThatHasGoneMakesNoFixLateThoughTheCalendarWasOnceCorrected) {
+  Machine& idle = *cluster_.ingest[below(3)];
+  cluster_.cut_sender_from(idle);
+  world_.run_for(20s);
+  step_all(world_.between(2min, 14min));
+  world_.run_for(20s);
+  step_all(-error_);
+  world_.run_for(40s);
+  v1::PushProbesRequest request;
+  v1::Probe& probe = *request.add_probes();
+  probe.set_driver("fast");
+  probe.set_unix_ms(cluster_.query->unix_ms() + to_ms(2h));
+  net::call(*cluster_.query, idle.url(), client::kPushProbes, request, 5s, [](const auto&) {});
+  world_.run_for(5s);
+  if (below(2) == 0) idle.kill();
+  expect_fresh_once_clocks_are_right();
+}
+
 TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
   cluster_.assign(cluster_.traffic);
   cluster_.place_both_maps(true);

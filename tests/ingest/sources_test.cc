@@ -326,6 +326,21 @@ TEST_P(SourcesOnSeeds, AYoungFileOutlastsAPowerCut) {
   EXPECT_TRUE(watch(2s)) << last_mark_;
 }
 
+// The riders are prompt, and date no place of the cars.
+TEST_P(SourcesOnSeeds, NoStepBackHidesHowLateAFileIs) {
+  cluster_.emplace(GetParam());
+  cluster_->drivers.sending = false;
+  set_fleets(false, true);
+  watch(20s);
+  step_clocks(-world().between(100s, 280s));
+  watch(world().between(0s, 20s));
+  const Duration age = GetParam() % 6 == 0 ? 0s : world().between(20s, 400s);
+  send_file("acme", true, age);
+  EXPECT_TRUE(watch(15s)) << last_mark_;
+  // Nor does a prompt file look late.
+  if (age == 0s) EXPECT_TRUE(watch(480s)) << last_mark_;
+}
+
 INSTANTIATE_TEST_SUITE_P(, SourcesOnSeeds, testing::ValuesIn(simulation::seeds(6)), testing::PrintToStringParamName());
 
 }  // namespace

@@ -97,9 +97,9 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (!map) co_return error_of(map);
   const Result<int64_t> now = co_await sure_time();
   if (!now) co_return error_of(now);
-  if (const int64_t measured_unix_ms = request.vendor().measured_unix_ms(); measured_unix_ms != 0)
-    calendar_.note_senders({&measured_unix_ms, 1});
-  const Result<snapshot::Calendar::Now> received = calendar_.now();
+  const int64_t measured_unix_ms = request.vendor().measured_unix_ms();
+  if (measured_unix_ms != 0) calendar_.note_senders({&measured_unix_ms, 1});
+  const Result<Moment> received = calendar_.now_for_fixes();
   if (!received) co_return error_of(received);
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
   auto plan = [map = *map, request, now = *now] { return plan_override(map, request, now); };
@@ -110,7 +110,13 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (!planned) co_return error_of(planned);
 
   pb::Order& change = planned->change;
-  if (request.has_vendor()) snapshot::set_received(received->moment, *change.mutable_override());
+  if (request.has_vendor()) {
+    // A file is as late as a fix with its time would be. The stored time never passes the calendar, which may be slow,
+    // so the moment is stored as that time plus the lateness.
+    const int64_t late_ms = std::max<int64_t>(received->unix_ms - measured_unix_ms, 0);
+    const int64_t stored_unix_ms = change.override().about().measured_unix_ms();
+    snapshot::set_received({received->stamp, stored_unix_ms + late_ms, received->run}, *change.mutable_override());
+  }
   const Result<> numbered = co_await number(*change.mutable_override(), request, exchange);
   if (!numbered) co_return error_of(numbered);
   const OrderBook::Orders before = book_.last_read();
