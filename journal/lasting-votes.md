@@ -18,7 +18,7 @@ In a stopped store no switch comes at all, so its members *lent* grants to their
 | A farewell, or the proof that a life has ended | The vote is erased first. A process that ends with its vote kept leaves no record of its end |
 | An operator's `members forget` | It grants only once the newest manifest counts on it. A life that hears that it is gone is replaced, with no restart |
 | The promises of another machine that was the member at its URL meanwhile | The store then distrusts the first disk. Its roster keeps the epoch of its last rebuild, and the vote must have the same |
-| A restored volume | There are two copies, in the folder and beside the anchor. Both must name the life, and the greater promises count |
+| A restored volume | There are two copies, in the folder and beside the anchor. Both must name the life, and the greater promises count. [Other restores](#restored-machines) end the life |
 | A copy of the folder, or another URL | The vote bears the claim on the folder's lock, which has its inode and the URL |
 
 One use of runs was hidden. An ingest node was sure of the snapshot in service while most of its voters *answered*, as those would have told of a switch. A resumed life may have forgotten the switch, so its notes say that.
@@ -37,7 +37,7 @@ All but the last were weighed on paper.
 | Go on granting until the sync is done | Voters would stop at different instants, and with one of three down calls would wait for the difference |
 | Two small files, of which a switch syncs one | Chosen |
 
-The restart in seed 93000 is by SIGTERM, which the design had not allowed for. So an ingest node now says farewell only if it is no member, or members are changing. A query node still does, since a lease needs every query voter.
+The restart in seed 93000 is by SIGTERM, which the design had not allowed for. So an ingest node now says farewell only if it is no member, members are changing, or no query node votes. A query node still does, since a lease needs every query voter.
 
 ## What is deleted, and what it costs
 
@@ -45,10 +45,27 @@ The lending is gone: borrowed grants, the 15 s after a stop, and the switch that
 And in a stopped store, whose disks were restored unseen, a resumed life grants nothing older than what may have been in service.
 
 - Votes are kept from feature level 3 on. Below it, a stopped store whose members have restarted on this release gives no leases after a minute. Nor does one in which most members have rebuilt their data or come from copies.
-- A node whose two copies are both rolled back, or that has only one, can go back on a promise. That shows only if the store does not notice the restore either, and the node then joins a majority and a query node that all missed the switch.
-- A query node with no anchor can go back on a farewell, if its folder is restored in place and no manifest recorded the farewell.
+  No promise covers that, as a store stops only after a restore or a salvage that the promises rule out. An upgrade alone stops none.
 - If most ingest nodes' syncs take over a second during a switch, the query voters must bridge that time.
-- A member that is stopped with SIGTERM before it is removed now counts as silent, not as gone. If most of a set of members leave so with no switch between, `members forget` is needed.
+
+A member that is stopped with SIGTERM at first always kept its vote. With no query node, `members set` needs no switch, so two of three could be stopped and replaced in turn.
+The next query node then waited for `members forget`, where 0.10.0 served within 2 s. A member now says farewell in just the state in which `members set` does not wait: when no query node votes.
+
+## Restored machines
+
+At first every node kept its vote, and the promises assumed that none was restored with its anchor, or without one, during a split. That promised less than before, since query nodes are disposable.
+On real processes it took a few steps. A query node with no anchor said farewell to one ingest node, and was restored in place. It resumed with the other two and got its seat. They then heard of the farewell and switched without it, while it answered from the old snapshot.
+
+| Node | Keeps its vote | What shows a restore |
+|---|---|---|
+| Ingest | Yes | Its anchor, or a peer that saw it get further, as the promises assume anyway. The store then rebuilds, which ends the life |
+| Any, with `--cautious-restart` | No | That option allows a machine to be rolled back with its anchor. The store waits for its peers then, but need not rebuild, so the life would go on |
+| Query, with an anchor | Yes | The anchor, which the manual says never to restore. Only `kestrel up` gives one by default |
+| Query, with none | No | Nothing. The systemd units gave each an anchor on the root volume, which an image takes along, and now give none. The chart never did |
+
+A query node cannot keep its vote safely with no anchor. One that lost power before its farewell and one that was rolled back to that moment have the same disk. They get the same messages too, while the node that heard the farewell is away.
+If the first resumes, so does the second. Then nobody may act on a farewell, and replacing all query nodes would stop snapshots for a minute, which is a routine operation. Letting only a majority's record of it count was weighed on paper.
+That record would have to be ordered against resumptions on the ingest nodes' disks, which is a protocol of its own, to gain a few seconds after a restart.
 
 ## How it is tested
 

@@ -57,6 +57,9 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--map", node.map, "The map to start from; a node fetches what it lacks from the cluster")->required();
   app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
+  // It also lets a query node keep its vote, so that its leases outlast a loss of the ingest nodes just after a
+  // restart. The units and the chart give those none, as a machine that is rolled back with it could turn answers back.
+  // Give one where that never happens. See journal/lasting-votes.md.
   app.add_option("--anchor", node.ingest.anchor,
                  "A file of the node's own on another volume, which shows if the data folder is restored")
       ->type_name("FILE");

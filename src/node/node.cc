@@ -79,6 +79,13 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
   return directory;
 }
 
+// A restored disk has an old vote, so a node keeps its vote only where a restore would show. The store shows that of an
+// ingest node, and only an anchor that of a query node. `--cautious-restart` says that anchors may be restored too.
+bool keeps_vote(const NodeOptions& options) {
+  if (options.ingest.restarts_cautiously) return false;
+  return options.role == cluster::pb::INGEST || (options.role == cluster::pb::QUERY && !options.ingest.anchor.empty());
+}
+
 }  // namespace
 
 Node::Node(NodeOptions options)
@@ -93,7 +100,8 @@ Node::Node(NodeOptions options)
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
                  directory_options(options, map_folder_.library().initial(), server_.url())),
-      this_voter_(options.name, directory_.self().url(), options.ingest.data, options.ingest.anchor) {
+      this_voter_(options.name, directory_.self().url(), options.ingest.data, options.ingest.anchor,
+                  keeps_vote(options)) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));
   try {
     start_role(options);

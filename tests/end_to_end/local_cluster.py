@@ -55,6 +55,7 @@ class LocalCluster:
         self.nodes: dict[str, Node] = {}
         self.members: list[str] = []
         self.crashes: list[str] = []
+        self.anchored_roles: tuple[str, ...] = ()
         self.links = Links(lambda: {name: node.process.pid for name, node in list(self.nodes.items()) if node.process})
         self._node_flags = flags
         self._ports = ports
@@ -134,4 +135,6 @@ class LocalCluster:
         argv: list[object] = ["node", "--role", role_of(node.name), "--name", node.name, "--machine", node.name]
         argv += ["--map", self.map_file, "--ingest", self.urls(self.members), "--threads", 2, *self._node_flags]
         argv += ["--data", node.data, "--listen", f"{HOST}:{node.port}", "--advertise", node.url]
+        if role_of(node.name) in self.anchored_roles:
+            argv += ["--anchor", self.folder / "anchors" / node.name]
         return self.command_line(*argv)

@@ -14,7 +14,7 @@ from local_cluster import PORTS_OF_NODE, LocalCluster
 SEAT_S = 60
 
 
-class VotersTest(unittest.TestCase):
+class Voters(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -25,9 +25,10 @@ class VotersTest(unittest.TestCase):
         cls.middle = {"lon": region["lon"], "lat": region["lat"]}
         cls.ports = itertools.count(free_ports(), PORTS_OF_NODE)
 
-    def bring_up(self, query, stop_delay=0.1, more=()):
+    def bring_up(self, query, stop_delay=0.1, more=(), anchored=()):
         flags = ["--snapshot-period", "1", "--stop-delay", str(stop_delay), *more]
         self.cluster = LocalCluster(Path(KESTREL).parent, self.map, self.folder / self.id(), self.ports, flags)
+        self.cluster.anchored_roles = anchored
         self.addCleanup(lambda: self.cluster.stop(list(self.cluster.nodes)))
         self.cluster.bring_up({"ingest": 3, "query": query})
         self.ingest, self.queries = self.cluster.named("ingest"), self.cluster.named("query")
@@ -74,6 +75,8 @@ class VotersTest(unittest.TestCase):
     def snapshot_on(self, name):
         return self.match(name)[1].get("snapshot", {})
 
+
+class VotersTest(Voters):
     def test_a_new_node_answers_while_the_seats_of_a_lost_pool_expire_and_then_moves_on(self):
         self.bring_up(query=2, more=["--snapshot-history", "3"])
         # To the others, a frozen process is like one that is dead or cut off.

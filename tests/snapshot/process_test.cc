@@ -68,7 +68,7 @@ TEST_F(EndOfAVoter, FollowsFromAnUpgrade) {
 
 class KeptVote : public testing::Test {
  protected:
-  ThisVoter start() const { return {"i", "http://i:1", data, anchor}; }
+  ThisVoter start() const { return {"i", "http://i:1", data, anchor, true}; }
   // In a process of its own.
   void save(const Vote& vote) const {
     const ThisVoter node = start();
@@ -132,10 +132,18 @@ TEST_F(KeptVote, IsKeptAgainAfterAFileWasCutShort) {
 
 TEST_F(KeptVote, IsLostWithTheAnchorsOptionOrTheUrl) {
   save(early);
-  EXPECT_EQ(ThisVoter("i", "http://i:1", data).votes()->found(), Vote{});
+  EXPECT_EQ(ThisVoter("i", "http://i:1", data, {}, true).votes()->found(), Vote{});
   EXPECT_EQ(found(), Vote{});
   save(early);
-  EXPECT_EQ(ThisVoter("i", "http://elsewhere:1", data, anchor).votes()->found(), Vote{});
+  EXPECT_EQ(ThisVoter("i", "http://elsewhere:1", data, anchor, true).votes()->found(), Vote{});
+  EXPECT_EQ(found(), Vote{});
+}
+
+TEST_F(KeptVote, IsErasedByAProcessThatKeepsNone) {
+  save(early);
+  const auto restore = back_up(files[0]);
+  EXPECT_EQ(ThisVoter("i", "http://i:1", data, anchor, false).votes(), nullptr);
+  restore();
   EXPECT_EQ(found(), Vote{});
 }
 
@@ -145,7 +153,7 @@ TEST_F(KeptVote, IsNeitherResumedNorEndedByACopyOfItsFolder) {
   named.set_life(early.life);
   std::filesystem::copy(data, folder.path() / "copy");
   std::filesystem::copy(files[1], folder.path() / "other.vote");
-  const ThisVoter copy{"i", "http://i:1", folder.path() / "copy", folder.path() / "other"};
+  const ThisVoter copy{"i", "http://i:1", folder.path() / "copy", folder.path() / "other", true};
   EXPECT_EQ(copy.votes()->found(), Vote{});
   EXPECT_FALSE(has_ended(named, copy.voter()));
   EXPECT_EQ(found(), early);

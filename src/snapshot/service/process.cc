@@ -52,16 +52,19 @@ std::vector<uint64_t> ended_runs_in(int file) {
 }  // namespace
 
 ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
-                     const std::filesystem::path& anchor) {
+                     const std::filesystem::path& anchor, bool keeps_vote) {
   voter_.set_name(name);
   voter_.set_url(url);
   voter_.set_knows_seats(true);
   claim_folder(data);
-  if (voter_.has_process()) votes_ = std::make_unique<VoteFiles>(voter_.process().claims(0), data, anchor);
+  if (!voter_.has_process()) return;
+  // No vote was saved under this run's number, so opening the files under it erases them.
+  votes_ = std::make_unique<VoteFiles>(keeps_vote ? voter_.process().claims(0) : voter_.process().run(), data, anchor);
+  if (!keeps_vote) votes_.reset();
 }
 
 ThisVoter::~ThisVoter() {
-  if (votes_ && !votes_->finish()) record_end();
+  if (voter_.has_process() && !(votes_ && votes_->finish())) record_end();
   votes_.reset();
   close(lock_);
 }

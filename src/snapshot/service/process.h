@@ -14,15 +14,15 @@ namespace kestrel::snapshot {
 // has, which holds in any copy of the folder too. So it must outlive all that grants.
 class ThisVoter {
  public:
-  // `anchor` is the path of the node's anchor, or empty.
+  // `anchor` is the path of the node's anchor, or empty. Unless it `keeps_vote`, an earlier process's vote is erased.
   ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
-            const std::filesystem::path& anchor = {});
+            const std::filesystem::path& anchor = {}, bool keeps_vote = false);
   ThisVoter(const ThisVoter&) = delete;
   ~ThisVoter();
 
   // Its `life` is not set yet.
   const pb::Voter& voter() const { return voter_; }
-  // Null if the folder could not be locked.
+  // Null if the vote is not kept, or the folder could not be locked.
   VoteFiles* votes() const { return votes_.get(); }
 
  private:

@@ -34,6 +34,13 @@ std::set<std::string> urls_in(const pb::Electorate& electorate) {
   return urls;
 }
 
+bool counts_on_a_query_node(const pb::Electorate& electorate) {
+  const auto may_run = [&](const pb::Voter& voter) { return counts_on(electorate, voter.life()); };
+  return std::ranges::any_of(groups_of(electorate), [&](const pb::VoterGroup* group) {
+    return group->of_query_nodes() && std::ranges::any_of(group->voters(), may_run);
+  });
+}
+
 tl::unexpected<Error> out_of_touch() {
   return tl::unexpected{Error{Code::kUnavailable, "this ingest node cannot tell who the voters are", 500ms}};
 }
@@ -88,7 +95,10 @@ Switcher::Status Switcher::status() const {
 void Switcher::resign() {
   scope_.post([this] {
     const bool stays = std::ranges::count(hooks_.members(), leases_.self().url()) > 0 && !hooks_.is_changing_members();
-    if (stays && keeper_.is_kept()) return;
+    // With no query voter, members can be replaced with no switch. The next one would then wait for this life.
+    const SnapshotPtr newest = hooks_.committed(0);
+    const bool is_needed = !newest || counts_on_a_query_node(newest->manifest.electorate());
+    if (stays && is_needed && keeper_.is_kept()) return;
     has_resigned_ = true;
     keeper_.resign();
     look_around();
@@ -381,13 +391,9 @@ Result<pb::HandOverResponse> Switcher::hand_over(const pb::HandOverRequest& requ
   const pb::Electorate& electorate = newest->manifest.electorate();
   pb::HandOverResponse response;
   const std::set<std::string> members{request.members().begin(), request.members().end()};
-  response.set_can_switch(!query_nodes_.empty());
-  const auto may_run = [&](const pb::Voter& voter) { return counts_on(electorate, voter.life()); };
+  response.set_can_switch(!query_nodes_.empty() || counts_on_a_query_node(electorate));
   for (const pb::VoterGroup* group : groups_of(electorate)) {
-    if (group->of_query_nodes()) {
-      if (std::ranges::any_of(group->voters(), may_run)) response.set_can_switch(true);
-      continue;
-    }
+    if (group->of_query_nodes()) continue;
     std::set<std::string> urls;
     for (const pb::Voter& voter : group->voters()) urls.insert(voter.url());
     if (urls != members) response.set_needs_old_members(true);

@@ -93,7 +93,7 @@ class Switcher {
     *manifest.mutable_electorate() = next_electorate(manifest, manifest.id());
   }
   Status status() const;
-  // For a node that is leaving. It stops granting for good and says so, unless it stays a member and keeps its vote.
+  // For a node that is leaving. It stops granting for good and says so, unless it stays a member whose vote is needed.
   void resign();
 
  private:

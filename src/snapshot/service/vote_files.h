@@ -12,8 +12,8 @@
 namespace kestrel::snapshot {
 
 // A node's vote, in the file `vote` of its data folder, and in a second file beside its anchor if it has one. So
-// restoring either volume takes back no promise. Each is an AnchorFile whose mark has the claim, the life, the sitting,
-// the snapshot and `rebuilt_in`.
+// restoring the data's volume takes back no promise. Each is an AnchorFile whose mark has the claim, the life, the
+// sitting, the snapshot and `rebuilt_in`.
 //
 // A switch syncs only the second file. The first gets the same bytes, which the kernel writes out in its own time.
 class VoteFiles final : public VoteDisk {
