@@ -79,10 +79,14 @@ The judge compares the true times at which any node could answer from each snaps
 | An ingest node grants the snapshot before its promise, or forgets the promise | 10; 13 |
 | It promises before its disk has that | 3 |
 | It forgets that it confirmed seats | None. A story catches it |
-| It forgets the sitting, or its forgetting makes another node sure | None. `ResumedLife.*` has a test for each |
+| It forgets the sitting, or its forgetting makes another node sure | None. A test in `ResumedLife` fails for each |
+
+A tester (a model) gave each of five real nodes an ext4 volume on a loop device, and restored frozen images of them 16 times. Each time the restored ingest node met only nodes that had been cut off, and a query node's volume was sometimes restored too.
+None of 6,212 answers went back, and none of 1,463 batches or 42 overrides was lost. A store with no anchors that a restore had stopped gave leases for 70 s, through SIGTERM restarts of both running members.
 
 Seed 93000 was run for its first six minutes, once each, on three shared cores. Before, it broke L3, L4, L7, B11, C2 and R5 after its power cut, with 1,426 cases of L7, and L5 once. With kept votes no promise broke.
 The check excused 634 misses there because no core was idle. That is no substitute for the whole check on quiet cores.
+Its query nodes had no anchors then. The check now gives them one each, as `kestrel up` does, since L7 does not hold just after a restart without.
 
 ## The anchor's syncs
 
