@@ -35,11 +35,10 @@ Milliseconds over JSON, with a new connection for each call, on Porto and a crow
 
 | Points | Slots | With dwells | Without | A call for each leg | The first call |
 |---|---|---|---|---|---|
-| 3 | 1 | 1.7, 3.6, 4.0 | 4.0, 2.7, 3.2 | 7.5, 4.6, 1.8 | 148 |
-| 21 | 7 | 2.7, 2.7, 2.7 | 2.1, 2.0, 2.1 | 21, 22, 21 | 193 |
-| 200 | 36 | 368, 210, 401 | 14, 22, 14 | 294, 436, 203 | 751 |
+| 21 | 7 | 1.8, 1.7, 1.2 | 1.3, 1.7, 1.6 | 18, 8, 11 | 87 |
+| 200 | 36 | 7.8, 9.8, 10.3 | 6.7, 8.4, 9.4 | 116, 99, 131 | 215 |
 
-The last row was not explained. Its 36 slots may be more than the node keeps. Each leg also decodes the line so far to join its own, which grows with the square of the legs.
+At first 200 points took 368, 210 and 401 ms, against 14, 22 and 14 without dwells. The guess was that the node could not keep 36 slots. But each leg decoded the whole line so far to join its own, and the line is now joined once.
 
 From Python, 500 `Navigate` calls took 463, 400 and 345 ms as one `Batch`, and 2,595, 2,461 and 2,461 ms in turn.
 

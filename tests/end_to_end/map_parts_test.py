@@ -246,6 +246,22 @@ class FarPoints(PartsCluster):
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
 
+class Tours(PartsCluster):
+    def test_a_tour_over_all_parts_is_followed_across_a_map_switch(self):
+        wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
+        start, *stops, end = points = [self.places[0], *(place | {"dwellMs": 600_000} for place in self.places[:0:-1])]
+        route = self.answer("Route", {"points": points, "withPositions": True})
+        trip = {"position": start, "stops": stops, "destination": end, "map": route["snapshot"]["map"]}
+        trip.update(segments=route["segments"], progress=route["progress"])
+        for words in (["stage", self.next_map], ["switch"]):
+            done = self.cluster.command("map", *words, "--url", self.cluster.urls(["ingest-0"]))
+            self.assertEqual(done.returncode, 0, done.stderr)
+        for name in self.queries:
+            current = self.answer("Batch", {"calls": [{"navigate": trip}]}, name)["results"][0]["navigate"]["current"]
+            self.assertIn("segments", current)
+            self.assertEqual([leg["arrivalMs"] for leg in current["legs"]], [leg["arrivalMs"] for leg in route["legs"]])
+
+
 class LaterClosures(PartsCluster):
     def test_a_far_pickup_is_moved(self):
         wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))

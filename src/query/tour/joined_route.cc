@@ -14,14 +14,6 @@ namespace {
 // Lengths are whole centimetres.
 double sum_of_metres(double one, double other) { return std::round(100 * (one + other)) / 100; }
 
-std::string joined_polyline(const std::string& first, const std::string& second) {
-  std::vector<Coordinate> line = map::decode_polyline(first).value();
-  std::ranges::copy(map::decode_polyline(second).value(), std::back_inserter(line));
-  if (line.size() > 2) line.erase(std::unique(line.begin(), line.end()), line.end());
-  if (line.size() == 1) line.push_back(line.front());
-  return map::encode_polyline(line);
-}
-
 // A stop on a toll road does not make two tolls of it.
 void append_tolls(v1::RouteResponse& leg, v1::RouteResponse& whole) {
   constexpr double kSamePlaceM = 0.015;
@@ -33,7 +25,7 @@ void append_tolls(v1::RouteResponse& leg, v1::RouteResponse& whole) {
       continue;
     }
     last->set_distance_m(sum_of_metres(last->distance_m(), toll.distance_m()));
-    last->set_polyline(joined_polyline(last->polyline(), toll.polyline()));
+    last->set_polyline(joined_polyline(std::array{last->polyline(), toll.polyline()}));
     for (const int64_t way : toll.ways()) {
       if (last->ways().empty() || *last->ways().rbegin() != way) last->add_ways(way);
     }
@@ -53,6 +45,15 @@ void append_listed(google::protobuf::RepeatedPtrField<Listed>& own, int first_po
 
 }  // namespace
 
+std::string joined_polyline(std::span<const std::string> polylines) {
+  std::vector<Coordinate> line;
+  for (const std::string& part : polylines)
+    std::ranges::copy(map::decode_polyline(part).value(), std::back_inserter(line));
+  line.erase(std::unique(line.begin(), line.end()), line.end());
+  if (line.size() == 1) line.push_back(line.front());
+  return map::encode_polyline(line);
+}
+
 void append_leg(v1::RouteResponse leg, v1::RouteResponse& whole) {
   const int first_point = whole.legs_size();
   append_tolls(leg, whole);
@@ -62,7 +63,6 @@ void append_leg(v1::RouteResponse leg, v1::RouteResponse& whole) {
   whole.mutable_positions()->MergeFrom(leg.positions());
   whole.mutable_segment_times_ms()->MergeFrom(leg.segment_times_ms());
   whole.mutable_shut_ways()->MergeFrom(leg.shut_ways());
-  whole.set_polyline(joined_polyline(whole.polyline(), leg.polyline()));
   *whole.add_legs() = std::move(*leg.mutable_legs(0));
   if (!leg.hints().empty()) whole.add_hints(leg.hints(1));
   append_listed(*leg.mutable_moved(), first_point, true, *whole.mutable_moved());

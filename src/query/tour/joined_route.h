@@ -8,8 +8,11 @@
 namespace kestrel::query {
 
 // Appends a route of two points, whose `arrival_ms` and `metric` have been set. Both have their positions. The whole's
-// `snapshot` and `progress` stay as they are.
+// `snapshot`, `polyline` and `progress` stay as they are.
 void append_leg(v1::RouteResponse leg, v1::RouteResponse& whole);
+
+// The line through several, each of which starts where the last has ended.
+std::string joined_polyline(std::span<const std::string> polylines);
 
 // Makes the `progress`, which is the first leg's, one of all legs.
 void extend_progress(const map::Map& map, const v1::RouteRequest& request, v1::RouteResponse& whole);

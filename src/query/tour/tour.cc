@@ -64,6 +64,7 @@ class Itinerary {
   net::Task<Solved<void>> complete(v1::RouteResponse& whole, v1::Snapshot& cited) const {
     whole.set_depart_unix_ms(start_ms_);
     date(*whole.mutable_legs(0), request_.points(0).dwell_ms(), cited);
+    std::vector<std::string> polylines{whole.polyline()};
     for (int leg = 1; leg + 1 < request_.points_size(); ++leg) {
       const int64_t leaves_ms = leaves_after(whole.legs(leg - 1), leg);
       FastestLeg call = fastest_leg(leg, start_ms_ + leaves_ms);
@@ -82,8 +83,10 @@ class Itinerary {
       date(*own.mutable_legs(0), leaves_ms, own.snapshot());
       add_age(own.snapshot(), cited);
       cited.set_with_trails(cited.with_trails() || own.snapshot().with_trails());
+      polylines.push_back(own.polyline());
       append_leg(std::move(own), whole);
     }
+    whole.set_polyline(joined_polyline(polylines));
     extend_progress(map_, request_, whole);
     co_return Solved<void>{};
   }
