@@ -1,6 +1,8 @@
 #include "base/keeper.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstring>
 
 namespace kestrel {
@@ -15,13 +17,59 @@ struct Header {
   uint32_t rows = 0;
 };
 
+constexpr size_t kSquare = sizeof(uint64_t);
+
+// Each row of the square is a word. Its quarters change places, then their quarters, and then single bytes.
+void transpose_square(const uint8_t* from, size_t from_step, uint8_t* to, size_t to_step) {
+  static_assert(std::endian::native == std::endian::little);
+  std::array<uint64_t, kSquare> words;
+#pragma GCC unroll 8
+  for (size_t row = 0; row < kSquare; ++row) std::memcpy(&words[row], from + row * from_step, kSquare);
+  const auto swap = [&](size_t apart, uint64_t mask) {
+#pragma GCC unroll 8
+    for (size_t row = 0; row < kSquare; ++row) {
+      if ((row & apart) != 0) continue;
+      const uint64_t differing = ((words[row] >> 8 * apart) ^ words[row + apart]) & mask;
+      words[row] ^= differing << 8 * apart;
+      words[row + apart] ^= differing;
+    }
+  };
+  swap(4, 0x0000'0000'ffff'ffff);
+  swap(2, 0x0000'ffff'0000'ffff);
+  swap(1, 0x00ff'00ff'00ff'00ff);
+#pragma GCC unroll 8
+  for (size_t row = 0; row < kSquare; ++row) std::memcpy(to + row * to_step, &words[row], kSquare);
+}
+
+void copy_spaced(const uint8_t* from, size_t from_step, uint8_t* to, size_t to_step, size_t count) {
+#pragma GCC unroll 8
+  for (size_t index = 0; index < count; ++index) to[index * to_step] = from[index * from_step];
+}
+
 // In tiles that stay in the cache.
-void transpose(const uint8_t* from, size_t rows, size_t columns, uint8_t* to) {
+[[gnu::flatten]] void transpose(const uint8_t* from, size_t rows, size_t columns, uint8_t* to) {
   constexpr size_t kTile = 64;
+  if (rows < kSquare) {
+    for (size_t row = 0; row < rows; ++row) copy_spaced(from + row * columns, 1, to + row, rows, columns);
+    return;
+  }
+  if (columns < kSquare) {
+    for (size_t column = 0; column < columns; ++column)
+      copy_spaced(from + column, columns, to + column * rows, 1, rows);
+    return;
+  }
   for (size_t top = 0; top < rows; top += kTile) {
     for (size_t left = 0; left < columns; left += kTile) {
-      for (size_t column = left; column < std::min(left + kTile, columns); ++column) {
-        for (size_t row = top; row < std::min(top + kTile, rows); ++row)
+      const size_t bottom = std::min(top + kTile, rows);
+      const size_t right = std::min(left + kTile, columns);
+      const size_t squares_bottom = bottom / kSquare * kSquare;
+      const size_t squares_right = right / kSquare * kSquare;
+      for (size_t column = left; column < squares_right; column += kSquare) {
+        for (size_t row = top; row < squares_bottom; row += kSquare)
+          transpose_square(from + row * columns + column, columns, to + column * rows + row, rows);
+      }
+      for (size_t column = left; column < right; ++column) {
+        for (size_t row = column < squares_right ? squares_bottom : top; row < bottom; ++row)
           to[column * rows + row] = from[row * columns + column];
       }
     }

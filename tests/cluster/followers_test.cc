@@ -128,6 +128,82 @@ TEST(FollowerPlacement, ACopyThatNeverComesOnlyDelaysAMove) {
   EXPECT_EQ(cluster.owned_by("traffic-0"), 1);
 }
 
+TEST(FollowerPlacement, AMoveDoesNotWaitForACopyFromANodeThatIsBehindInAnotherRegion) {
+  FollowedCluster cluster{20};
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(30s);
+  for (int node = 1; node < 6; ++node) {
+    const std::string name = fmt::format("traffic-{}", node);
+    cluster.conditions[name].behind_in[cluster.view().regions_of(name).back()] = 20s;
+  }
+  cluster.conditions["traffic-0"].has_copies = false;
+  cluster.machine("traffic-0").start();
+  cluster.world.run_for(30s);
+  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+}
+
+TEST(OverloadedOwners, NoRegionMovesToANodeThatIsBehindUntilItHasCaughtUp) {
+  FollowedCluster cluster{20};
+  for (int node = 0; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].behind = 10s;
+  for (const RegionId region : cluster.view().regions_of("traffic-0"))
+    cluster.conditions["traffic-0"].matching[region] = 1;
+  const int owned = cluster.owned_by("traffic-0");
+  EXPECT_FALSE(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") != owned; }, 90s));
+  cluster.conditions["traffic-1"].behind = 0s;
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") < owned; }, 10s));
+}
+
+TEST(OverloadedOwners, ARegionWithABacklogStaysAndTheOthersMakeWay) {
+  FollowedCluster cluster{20};
+  const std::vector<RegionId> regions = cluster.view().regions_of("traffic-0");
+  for (const RegionId region : regions) cluster.conditions["traffic-0"].matching[region] = 0.5;
+  cluster.conditions["traffic-0"].matching[regions[0]] = 1;
+  cluster.conditions["traffic-0"].behind_in[regions[0]] = 20s;
+  // Its load is still that of the backlog when it has caught up.
+  cluster.world.after(1s, [&] { cluster.conditions["traffic-0"].behind_in.clear(); });
+  const auto has_moved = [&] { return cluster.view().owner(regions[0])->name() != "traffic-0"; };
+  EXPECT_FALSE(cluster.world.run_until(has_moved, 30s));
+  EXPECT_LE(cluster.owned_by("traffic-0"), 2);
+}
+
+TEST(OverloadedOwners, ARegionThatStandsStillMovesOnlyToANodeThatIsMuchLessBehind) {
+  FollowedCluster cluster{20};
+  for (int node = 0; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].behind = 25s;
+  cluster.conditions["traffic-0"].matcher_stuck = true;
+  const int owned = cluster.owned_by("traffic-0");
+  EXPECT_FALSE(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") != owned; }, 20s));
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") == 0; }, 10s));
+}
+
+TEST(OverloadedOwners, ALostNodesRegionsDoNotGoToFollowersThatHaveLongStoodStill) {
+  FollowedCluster cluster{20};
+  const std::string heir = cluster.view().follower(cluster.view().regions_of("traffic-0").front())->name();
+  cluster.conditions[heir].behind = 20s;
+  cluster.conditions[heir].follower_lag = 90s;
+  cluster.world.run_for(2s);
+  const int owned = cluster.owned_by(heir);
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 0);
+  EXPECT_EQ(cluster.owned_by(heir), owned);
+}
+
+TEST(OverloadedOwners, SmallDifferencesAreEvenedOutOnlyOnBusyNodes) {
+  for (const double busyness : {0.2, 0.8}) {
+    FollowedCluster cluster{20};
+    const double threads = cluster.view().owner(RegionId{0})->threads();
+    for (const RegionId region : kEveryRegion) {
+      const std::string& name = cluster.view().owner(region)->name();
+      const bool is_extra = name == "traffic-0" && region == cluster.view().regions_of(name).front();
+      const bool is_light = name == "traffic-0" && region == cluster.view().regions_of(name).back();
+      const double share = is_extra ? 0.75 : is_light ? 0.03 : 0.25;
+      for (auto& [node, conditions] : cluster.conditions) conditions.matching[region] = busyness * threads * share;
+    }
+    const int owned = cluster.owned_by("traffic-0");
+    EXPECT_EQ(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") != owned; }, 180s), busyness > 0.5);
+  }
+}
+
 TEST(FollowerPlacement, ThereAreNoneBelowTheirFeatureLevel) { EXPECT_EQ(FollowedCluster(20, 1, false).followed(), 0); }
 
 }  // namespace

@@ -76,8 +76,8 @@ class SimulatedCluster::Program {
       if (!holds(region)) continue;
       pb::RegionReport& one = *report.add_regions();
       one.set_region(region.value);
-      one.set_load(static_cast<float>(conditions_.load[region]));
-      one.set_age_ms(to_ms(now - conditions_.matched_at));
+      one.set_load(static_cast<float>(conditions_.load[region] + conditions_.matching[region]));
+      one.set_age_ms(to_ms(now - conditions_.matched_at + conditions_.behind + conditions_.behind_in[region]));
     }
     if (directory.self().role() != pb::QUERY && cluster_.shape_.owner_bytes > 0)
       measure(*report.mutable_owner_memory());
@@ -94,7 +94,7 @@ class SimulatedCluster::Program {
       pb::FollowerReport& one = *report.add_followed();
       one.set_map(key_of_map(view->layout().map()).value);
       one.set_region(region.value);
-      if (conditions_.has_copies) one.set_lag_ms(0);
+      if (conditions_.has_copies) one.set_lag_ms(to_ms(conditions_.follower_lag));
     }
   }
 

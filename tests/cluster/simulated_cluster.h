@@ -48,7 +48,13 @@ struct Conditions {
   bool follows_none = false;
   // Otherwise it is still copying each region that it follows.
   bool has_copies = true;
+  Duration follower_lag{};
+  // How far behind the regions that it owns are, although they advance, and how much further some are.
+  Duration behind{};
+  std::map<RegionId, Duration> behind_in;
   std::map<RegionId, double> load;
+  // The load of an owner. That of calls is made anew at each step.
+  std::map<RegionId, double> matching;
   enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
 };
 

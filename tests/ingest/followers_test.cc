@@ -12,6 +12,9 @@ namespace {
 
 using simulation::Machine;
 
+// Owners are then late, but not yet so late that their regions are adopted.
+constexpr Duration kLateJobs = 3200ms;
+
 class Followers : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
@@ -241,6 +244,104 @@ TEST_P(Followers, ThatFallBehindHoldUpNoOwnerAndCopyAgain) {
   EXPECT_LT(cluster_.longest_wait(cut), 7s);
   EXPECT_EQ(copies(), copied + regions_of(owner).size());
   halt_and_compare(owner);
+}
+
+TEST_P(Followers, StandStillWhileTheirNodesOwnersAreLateAndComeBackAfterwards) {
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  Machine& late = *cluster_.traffic[0];
+  cluster_.jobs[&late].live_delay = kLateJobs;
+  world_.run_for(10s);
+  const uint64_t copied = copies();
+  cluster_.jobs[&late].paces.clear();
+  world_.run_for(GetParam() % 2 == 0 ? 10s : 80s);
+  EXPECT_EQ(cluster_.jobs[&late].paces, std::set{Workers::Pace::kLive});
+  EXPECT_EQ(copies(), copied);
+
+  cluster_.jobs[&late].live_delay = 0s;
+  world_.run_for(15s);
+  ASSERT_TRUE(settle());
+  halt_and_compare(other_than(late));
+}
+
+TEST_P(Followers, GetNoCopyFromANodeWhoseOwnersAreLate) {
+  Machine& late = *cluster_.traffic[0];
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  cluster_.jobs[&late].live_delay = kLateJobs;
+  world_.run_for(10s);
+  // Its followers miss more steps than the owners keep.
+  world_.network().block_calls(other_than(late), late);
+  world_.run_for(60s);
+  const uint64_t copied = copies();
+  world_.network().mend_all();
+  world_.run_for(40s);
+  cluster_.jobs[&late].live_delay = 0s;
+  world_.run_for(15s);
+  EXPECT_EQ(copies(), copied);
+  ASSERT_TRUE(settle());
+}
+
+TEST_P(Followers, ThatHaveStoodStillGiveRightSpeedsSoonAfterTheirPromotion) {
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  Machine& late = *cluster_.traffic[0];
+  cluster_.jobs[&late].live_delay = kLateJobs;
+  cluster_.drivers.kmh = 12;
+  cluster_.riders.sending = false;
+  world_.run_for(std::array{15s, 45s, 200s}[GetParam() % 3]);
+  other_than(late).cut_power();
+  cluster_.jobs[&late].live_delay = 0s;
+  const auto owns_all = [&] { return regions_of(late).size() == map().regions().size(); };
+  ASSERT_TRUE(world_.run_until(owns_all, timers::kRecoveredWithin));
+  const Instant taken_over = world_.now();
+  world_.run_for(4min);
+  EXPECT_LT(cluster_.longest_wait(taken_over), 7s);
+  for (size_t block = 2; block < 13; ++block)
+    EXPECT_NEAR(cluster_.speed(SimulatedCluster::street(block)).kmh(), 12, 3) << "block " << block;
+}
+
+TEST_P(Followers, ThatAreFarBehindTakeANewCopyWhenTheirRegionMovesToThem) {
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  Machine& heir = *cluster_.traffic[0];
+  const uint32_t region = regions_of(other_than(heir)).front();
+  cluster_.jobs[&heir].live_delay = kLateJobs;
+  world_.run_for(22s);
+  const std::shared_ptr<Tracker> behind = tracker_on(heir, region);
+  ASSERT_NE(behind, nullptr);
+  // It cannot make that up while a request waits.
+  cluster_.jobs[&heir].delay = 500ms;
+  cluster_.assign({&heir});
+  const auto has_started = [&] {
+    const auto is_copied = [&](const auto& one) { return one.region() == region && one.is_copied(); };
+    return std::ranges::any_of(report_of(heir).regions(), is_copied) && tracker_on(heir, region) != nullptr;
+  };
+  ASSERT_TRUE(world_.run_until(has_started, 30s));
+  EXPECT_FALSE(tracker_on(heir, region) == behind);
+}
+
+TEST_P(Followers, TakeNoCopyWhileTheirNodeTakesOverRegions) {
+  cluster_.assign({cluster_.traffic[0]});
+  world_.run_for(30s);
+  Machine& starting = *cluster_.traffic[1];
+  cluster_.jobs[&starting].starting_delay = 1s;
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(world_.run_until([&] { return copies() > 0; }, 30s));
+  const cluster::pb::Report report = report_of(starting);
+  EXPECT_EQ(std::ranges::count(report.regions(), true, &cluster::pb::RegionReport::has_age_ms),
+            map().regions().size() / 2);
+  cluster_.jobs[&starting].starting_delay = 0s;
+  world_.run_for(20s);
+  EXPECT_TRUE(settle());
+}
+
+TEST_P(Followers, AreCopiedEvenIfTheirNodesOwnersNeverStart) {
+  cluster_.assign({cluster_.traffic[0]});
+  world_.run_for(30s);
+  cluster_.jobs[cluster_.traffic[1]].starting_delay = 1h;
+  cluster_.assign(cluster_.traffic);
+  EXPECT_TRUE(world_.run_until([&] { return copies() > 0; }, 30s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Followers, testing::ValuesIn(simulation::seeds(3)));

@@ -48,7 +48,8 @@ class SimulatedWorkers final : public Workers {
     if (jobs_.throw_at_start) throw_if_due();
     ++jobs_.started;
     jobs_.paces.insert(pace);
-    const Duration delay = jobs_.delay + (pace == Pace::kStarting ? jobs_.starting_delay : 0s);
+    const Duration delay = jobs_.delay + (pace == Pace::kStarting ? jobs_.starting_delay : 0s) +
+                           (pace == Pace::kLive ? jobs_.live_delay : 0s);
     machine_.after(delay + machine_.world().between(1ms, 50ms), std::move(job));
   }
 

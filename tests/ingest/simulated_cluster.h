@@ -53,6 +53,8 @@ class SimulatedCluster {
     Duration delay{0};
     // So much more for those of an owner's first seconds.
     Duration starting_delay{0};
+    // So much more for those of owners that have caught up.
+    Duration live_delay{0};
     size_t started = 0;
     // So many of the next throw.
     int throwing = 0;

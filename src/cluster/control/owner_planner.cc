@@ -27,6 +27,8 @@ constexpr double kMostStarting = 0.1;
 constexpr Duration kCaughtUpWithin = 3s;
 // A node with such a region has no cores to spare for another, whatever its load seems to be.
 constexpr Duration kFarBehind = 5s;
+// A follower that is further behind has more to match than a start from a checkpoint has.
+constexpr Duration kUsefulLag = 30s;
 // A node that lost regions by stalling gets none back for the sake of balance until this has passed, or it restarts.
 constexpr Duration kBenchedFor = 3min;
 constexpr double kMoveMargin = 0.85;
@@ -48,9 +50,21 @@ bool has_caught_up(const Ownership& one) {
   return report != nullptr && report->has_age_ms() && std::cmp_less(report->age_ms(), to_ms(kCaughtUpWithin));
 }
 
-bool is_far_behind(const Ownership& one) {
+// Zero if it is not known.
+Duration age_of(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
-  return report != nullptr && std::cmp_greater(report->age_ms(), to_ms(kFarBehind));
+  return std::chrono::milliseconds{report != nullptr ? report->age_ms() : 0};
+}
+
+double late_s(const Ownership& one) { return std::max(one.lately_behind_s, to_seconds(age_of(one))); }
+
+// Whether it is, or has just been, much further behind than another region of its node. It then stays, and the others
+// make way: the last owner goes on until the next has caught up, so a backlog that moves is matched twice.
+bool has_own_backlog(const Ownership& one, const IdVector<RegionId, Ownership>& regions) {
+  const auto is_far_ahead = [&](const Ownership& other) {
+    return other.owner == one.owner && 2 * late_s(other) < late_s(one);
+  };
+  return late_s(one) > to_seconds(kFarBehind) && std::ranges::any_of(regions, is_far_ahead);
 }
 
 // The decisions of one step.
@@ -73,7 +87,7 @@ class Round {
         taker->segments += one.segments;
         if (now - one.since < kLeastTenure && !has_caught_up(one)) taker->starting += one.segments;
         taker->stalling |= is_slow(one);
-        taker->behind |= is_far_behind(one);
+        taker->age = std::max(taker->age, age_of(one));
       }
     }
   }
@@ -104,7 +118,7 @@ class Round {
       if (taker == nullptr) taker = lightest_for(*one);
       const Taker* stalled = taker_of(*one);
       if (taker == nullptr && one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
-      if (taker == nullptr || (stalled != nullptr && taker->stalling)) continue;
+      if (taker == nullptr || (stalled != nullptr && !taker->can_relieve(*one))) continue;
       if (stalled != nullptr) bench_[stalled->member->start] = now_ + kBenchedFor;
       give(*one, *taker);
     }
@@ -152,8 +166,9 @@ class Round {
     Ownership* best = nullptr;
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
+      if (has_own_backlog(one, regions_)) continue;
       const Taker* taker = lightest_for(one);
-      if (taker == nullptr || taker->stalling || taker->behind || taker->benched || taker->starting > 0) continue;
+      if (taker == nullptr || taker->stalling || taker->is_behind() || taker->benched || taker->starting > 0) continue;
       if (taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
       if (busiest.busyness(0) < kBusyShare && taker->busyness(0) > kFarLighter * busiest.busyness(0)) continue;
       if (best == nullptr || weight(one) > weight(*best)) best = &one;
@@ -166,14 +181,20 @@ class Round {
     const Taker* from = taker_of(one);
     const auto to = takers_.find(one.successor->index);
     const bool stands = from != nullptr && to != takers_.end() && to->second.member == one.successor &&
-                        !to->second.stalling && !to->second.behind && to->second.has_room_for(one) &&
+                        !to->second.stalling && !to->second.is_behind() && to->second.has_room_for(one) &&
                         to->second.busyness(weight(one)) < from->busyness(0);
-    if (!stands) one.successor = nullptr;
+    if (!stands || has_own_backlog(one, regions_)) one.successor = nullptr;
   }
 
  private:
   struct Taker {
     double busyness(double more) const { return (weight + more) / member->threads(); }
+    bool is_behind() const { return age > kFarBehind; }
+    // When all nodes are overloaded, regions stall for want of cores. One that is really stuck goes on ageing.
+    bool can_relieve(const Ownership& stalled) const {
+      const bool is_as_late = is_behind() && age_of(stalled) > kFarBehind && 2 * age > age_of(stalled);
+      return !stalling && !is_as_late;
+    }
     bool has_room_for(const Ownership& one, double freed = 0) const {
       return one.owner == member || segments == freed || segments - freed + one.segments <= to_fill;
     }
@@ -186,7 +207,8 @@ class Round {
     double starting = 0;
     double weight = 0;
     bool stalling = false;
-    bool behind = false;
+    // Of its oldest region.
+    Duration age{};
     bool benched = false;
   };
 
@@ -201,7 +223,9 @@ class Round {
     for (auto& [index, taker] : takers_) {
       const pb::FollowerReport* report = taker.member->following(one.map, one.region);
       const bool has_state = report != nullptr && report->has_lag_ms();
-      if (has_state && taker.member != one.owner && !taker.stalling && taker.has_room_for(one)) return &taker;
+      if (!has_state || taker.member == one.owner || taker.stalling || !taker.has_room_for(one)) continue;
+      const bool has_stood_still = taker.is_behind() && std::cmp_greater(report->lag_ms(), to_ms(kUsefulLag));
+      if (!has_stood_still && (taker_of(one) == nullptr || taker.can_relieve(one))) return &taker;
     }
     return nullptr;
   }
@@ -209,7 +233,8 @@ class Round {
   Taker* lightest_for(const Ownership& one) {
     const auto found = std::ranges::min_element(takers_, {}, [&](const auto& entry) {
       const Taker& taker = entry.second;
-      return std::tuple{!taker.has_room_for(one), taker.stalling, taker.benched, taker.busyness(weight(one))};
+      return std::tuple{!taker.has_room_for(one), taker.stalling, taker.benched, taker.is_behind(),
+                        taker.busyness(weight(one))};
     });
     return found == takers_.end() || !found->second.has_room_for(one) ? nullptr : &found->second;
   }
@@ -289,6 +314,8 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
     }
     if (const pb::RegionReport* report = one.owner->report_on(one.map, one.region)) {
       one.load += blend * (report->load() - one.load);
+      one.lately_behind_s *= 1 - blend;
+      one.lately_behind_s = late_s(one);
     }
   }
 
@@ -312,12 +339,14 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
 void OwnerPlanner::finish_move(const std::function<const Member*(RegionId)>& follower_of, Instant now) {
   const auto one = std::ranges::find_if(regions_, &Ownership::successor);
   if (one == regions_.end() || !one->successor->alive) return;
+  if (one->owner != nullptr && has_own_backlog(*one, regions_)) return;
   const pb::FollowerReport* report = one->successor->following(one->map, one->region);
   const bool has_state =
       report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
-  // An owner that is behind gives no follower a copy, and needs the relief now.
+  // A node that is behind in any region gives no follower a copy, and needs the relief now.
+  const auto holds_up = [&](const Ownership& other) { return other.owner == one->owner && age_of(other) > kFarBehind; };
   const bool can_wait = follower_of(one->region) == one->successor && now - move_planned_ < kLongestMove &&
-                        one->owner != nullptr && !is_far_behind(*one);
+                        one->owner != nullptr && std::ranges::none_of(regions_, holds_up);
   if (!has_state && can_wait) return;
   one->owner = std::exchange(one->successor, nullptr);
   one->since = now;

@@ -32,6 +32,8 @@ class OwnerPlanner {
     bool lacks_room = false;
     // When it got its owner, or began to lack room.
     Instant since;
+    // The greatest age that its owner has reported, fading as the load does.
+    double lately_behind_s = 0;
     // The node to which it is to move for the sake of balance, once that has a copy of its state.
     const Member* successor = nullptr;
   };

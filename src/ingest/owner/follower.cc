@@ -18,6 +18,7 @@ constexpr uint32_t kPartsAtOnce = 4;
 constexpr size_t kMostTurnsInJob = 4;
 // The store would soon drop the batches that it has yet to read.
 constexpr Duration kMostBehind = 30s;
+constexpr Duration kWorthNewCopy = 10s;
 // Each copy pauses the owner, so a follower that keeps losing track asks less and less often.
 constexpr Duration kLeastCopyPause = 2s;
 constexpr Duration kMostCopyPause = 2min;
@@ -50,7 +51,7 @@ net::Task<> Follower::listen(std::string url) {
     if (lineage_ != 0) {
       going = co_await fetch_steps(url);
       if (!going && going.error().code == Code::kOutOfRange) lose_track(going.error());
-    } else if (!shop_.is_copying && !shop_.is_owner_behind && scope_.now() >= copied_ + copy_pause_) {
+    } else if (!shop_.is_copying && shop_.has_time_for_copies() && scope_.now() >= copied_ + copy_pause_) {
       // A copy is in both nodes' memory twice for a moment, so a node takes one at a time.
       shop_.is_copying = true;
       const ScopeExit done{[&shop = shop_] { shop.is_copying = false; }};
@@ -253,7 +254,10 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   }
   const Duration period = std::chrono::milliseconds{request.hold_ms()} - timers::kOwnersHold;
   const bool is_sealing = snapshot::moment_of(request).stamp - snapshot::made_at(request.previous()) < 2 * period;
-  for (auto url = urls.begin(); !can_meet(request, arrived) && url != urls.end(); ++url) {
+  // A follower that has stood still would have to match again all that the last owner has matched since.
+  bool is_far_behind = scope_.now() - as_of_ > kWorthNewCopy;
+  for (auto url = urls.begin(); (is_far_behind || !can_meet(request, arrived)) && url != urls.end(); ++url) {
+    is_far_behind = false;
     const net::Future<Result<>> done;
     listening_.emplace(shop_.loop).spawn(copy_to_own(*url, is_sealing ? kFollowTimeout : kStuckSourcePatience, done));
     const auto is_alive = [&] {

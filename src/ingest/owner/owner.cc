@@ -98,8 +98,8 @@ void Owner::ask(const SealCall& call) {
 void Owner::serve(const FollowCall& call) {
   if (!has_sealed_ || gave_up_) return call.reply(error(Code::kUnavailable, "the region's owner is starting"));
   // The pause for a copy would put the node further behind. A new owner's copy relieves it.
-  if (shop_.is_owner_behind && call.request().lineage() == 0 && !call.request().to_own())
-    return call.reply(error(Code::kUnavailable, "the owner's node has a backlog"));
+  if (!shop_.has_time_for_copies() && call.request().lineage() == 0 && !call.request().to_own())
+    return call.reply(error(Code::kUnavailable, "the owner's node has a backlog, or is taking over regions"));
   log_.follow(call);
   if (call.request().to_own()) shop_.lanes.live.hurry();
 }
@@ -188,6 +188,7 @@ net::Task<std::shared_ptr<Tracker>> Owner::take_copy(const snapshot::pb::SealReq
   }
   if (const auto* other = view->follower(region_, key_of_map(map_.id()))) urls.push_back(other->url());
   std::erase_if(urls, [this](const std::string& url) { return snapshot::owner_at(url) == shop_.node_hash; });
+  urls.erase(std::ranges::unique(urls).begin(), urls.end());
   const std::shared_ptr<Tracker> copied = co_await follower->hand_over(first, arrived, std::move(urls));
   if (!copied) co_return nullptr;
 
@@ -306,6 +307,7 @@ net::Task<Result<>> Owner::match_next() {
   std::vector<store::RegionRead> reads = reader_->take_reads(slice_.fixes());
   const uint64_t taken = backlog - reader_->backlog();
   has_backlog_ = reader_->behind_since() && backlog > kFewFixes;
+  slice_began_ = scope_.now();
   const auto matching = work(
       [&loop = shop_.loop, tracker = tracker_, reads = std::move(reads), now = now(), timeline = clock_.timeline()] {
         const Instant started = loop.now();
@@ -315,6 +317,7 @@ net::Task<Result<>> Owner::match_next() {
       });
   while (going && !matching.ready() && reader_->can_read_ahead()) going = co_await reader_->read(true);
   const auto [fixes, took] = co_await matching;
+  last_slice_took_ = scope_.now() - *std::exchange(slice_began_, std::nullopt);
   slice_.learn(taken, took);
   shop_.throughput.count(fixes);
   if (!complete_as_of_ && tracker_->complete_as_of() && scope_.now() - started_ > timers::kOwnerStartAllowance) {

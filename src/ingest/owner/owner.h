@@ -61,6 +61,12 @@ class Owner {
   bool is_behind_for(Duration time) const {
     return has_sealed_ && reader_->behind_since().value_or(scope_.now()) <= scope_.now() - time;
   }
+  // Whether it is behind, or its last slice or the present one has taken so long with the wait for a thread. A read
+  // holds many seconds of a small fleet's probes, so an owner can be late although its reads leave nothing.
+  bool is_late_by(Duration time) const {
+    const Duration slice = std::max(last_slice_took_, scope_.now() - slice_began_.value_or(scope_.now()));
+    return is_behind_for(time) || (has_sealed_ && slice >= time);
+  }
   // Its load is since the last report.
   void add_to(cluster::pb::Report& all);
   uint64_t fixes_read() const { return counts_.matched + counts_.unmatched; }
@@ -96,6 +102,8 @@ class Owner {
   // Never empty.
   std::optional<RegionReader> reader_;
   SliceSize slice_;
+  std::optional<Instant> slice_began_;
+  Duration last_slice_took_{};
   // Of its own fixes. A burst in another region leaves its reads unfinished too, since they share the logs.
   bool has_backlog_ = false;
   // Workers use these while a coroutine waits for them.

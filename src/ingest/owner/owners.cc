@@ -13,6 +13,7 @@ constexpr Duration kTidyEvery = 1s;
 constexpr Duration kFollowerLingers = 2s;
 // A shorter backlog may be only the pause for a draft or a copy.
 constexpr Duration kFollowersYieldAfter = 3s;
+constexpr Duration kLongestRecovery = 20s;
 
 }  // namespace
 
@@ -79,21 +80,29 @@ void Owners::on_get_part(const GetPartCall& call) {
 // A follower that the view names as the owner stays until the first request for a seal promotes it.
 void Owners::tend_followers() {
   const cluster::ViewPtr view = views_.view();
+  bool is_taking_over = false;
   const auto is_self = [this](const cluster::pb::Node* node) { return node != nullptr && node->url() == self_url_; };
+  std::vector<std::pair<Follower*, std::string>> to_follow;
   for (const std::string& map_id : view->placed_maps()) {
     const Result<map::Map> map = shop_.maps.find(map_id);
     if (!map) continue;
     for (const RegionId region : map->regions()) {
       const Key key{map_id, region};
       const cluster::pb::Node* owner = view->owner(region, key_of_map(map_id));
-      const bool follows = is_self(view->follower(region, key_of_map(map_id))) && !owners_.contains(key);
+      const auto working = owners_.find(key);
+      is_taking_over |= is_self(owner) && (working == owners_.end() || !working->second.has_sealed());
+      const bool follows = is_self(view->follower(region, key_of_map(map_id))) && working == owners_.end();
       if (!follows && !(is_self(owner) && followers_.contains(key))) continue;
       Following& one = followers_[key];
       if (!one.follower) one.follower = std::make_unique<Follower>(shop_, *map, region);
       one.named = scope_.now();
-      if (follows && owner != nullptr) one.follower->follow(owner->url());
+      if (follows && owner != nullptr) to_follow.emplace_back(one.follower.get(), owner->url());
     }
   }
+  // A region that never starts must not leave the others without followers.
+  if (!is_taking_over) all_sealed_ = scope_.now();
+  shop_.is_taking_over = is_taking_over && scope_.now() - all_sealed_ < timers::kRecoveredWithin;
+  for (const auto& [follower, url] : to_follow) follower->follow(url);
   std::erase_if(followers_,
                 [this](const auto& entry) { return scope_.now() - entry.second.named >= kFollowerLingers; });
 }
@@ -141,11 +150,13 @@ void Owners::tidy_and_report() {
   std::erase_if(owners_,
                 [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
   tend_followers();
-  const auto is_any_behind_for = [this](Duration time) {
-    return std::ranges::any_of(owners_, [=](const auto& entry) { return entry.second.is_behind_for(time); });
-  };
-  shop_.throughput.end_window(scope_.now(), is_any_behind_for(kTidyEvery));
-  shop_.is_owner_behind = is_any_behind_for(kFollowersYieldAfter);
+  const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
+  const auto is_late = [](const auto& entry) { return entry.second.is_late_by(kFollowersYieldAfter); };
+  shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
+  shop_.is_owner_behind = std::ranges::any_of(owners_, is_late);
+  // It grows slowly, so that a node which is briefly late in every round still gets its followers.
+  shop_.recovery += shop_.is_owner_behind ? kTidyEvery / 4 : -kTidyEvery;
+  shop_.recovery = std::clamp(shop_.recovery, Duration{0}, kLongestRecovery);
   cluster::pb::Report reports;
   for (auto& [region, owner] : owners_) owner.add_to(reports);
   for (auto& [region, one] : followers_) one.follower->add_to(reports);

@@ -59,6 +59,8 @@ class Owners {
   // The live ones, in that layout.
   std::vector<std::string> ingest_urls_;
   Workshop shop_;
+  // When the node last had a seal of every region that the view gives it.
+  Instant all_sealed_ = shop_.loop.now();
   std::map<Key, Owner> owners_;
   std::map<Key, Following> followers_;
   // They outlast their owners, until the next has made a seal.

@@ -43,6 +43,7 @@ void StepLog::add(std::vector<Recorded> steps) {
     const bool is_copy = step.step.has_copy_parts();
     entries_.push_back({std::move(step), scope_.now(), scope_.now()});
     if (!is_copy || copiers_.empty()) continue;
+    entries_.back().is_for_owner = copiers_.front().request().to_own();
     reply(copiers_.front(), end() - 1);
     copiers_.pop_front();
   }
@@ -83,7 +84,10 @@ void StepLog::get_part(const GetPartCall& call) {
     reply.set_blob(encode_part(*parcel, part));
     return reply;
   };
-  scope_.spawn(reply_when_done(call, workers_.run(scope_.loop(), std::move(job), Workers::Pace::kStarting)));
+  // A large copy takes seconds of several threads, and no seal waits for a follower's.
+  const bool can_wait = entry->recorded.step.has_copy_parts() && !entry->is_for_owner;
+  const Workers::Pace pace = can_wait ? Workers::Pace::kCatchingUp : Workers::Pace::kStarting;
+  scope_.spawn(reply_when_done(call, workers_.run(scope_.loop(), std::move(job), pace)));
 }
 
 void StepLog::tidy() {

@@ -42,6 +42,8 @@ class StepLog {
     Instant made;
     Instant fetched;
     size_t parts_fetched = 0;
+    // Whether it is a copy for the next owner.
+    bool is_for_owner = false;
   };
 
   uint64_t end() const { return first_ + entries_.size(); }

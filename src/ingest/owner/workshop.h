@@ -15,6 +15,8 @@ namespace kestrel::ingest {
 
 // What the owners and followers on one node share.
 struct Workshop {
+  bool has_time_for_copies() const { return !is_owner_behind && !is_taking_over && recovery <= 0s; }
+
   const map::Library& maps;
   net::Loop& loop;
   store::StoreClient& store;
@@ -31,6 +33,10 @@ struct Workshop {
   bool is_copying = false;
   // Whether an owner has had a backlog for some seconds. Followers then leave it the cores.
   bool is_owner_behind = false;
+  // How much longer copies wait after that. A node that has only just caught up has no time to spare.
+  Duration recovery{};
+  // Whether a region waits for its first seal from this node. The loss that caused it has left many without a follower.
+  bool is_taking_over = false;
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
 };

@@ -1,6 +1,7 @@
 #include "traffic/match/silent_lines.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "map/geometry.h"
@@ -76,40 +77,71 @@ std::vector<Placed> place_sample(const PieceGraph& graph, std::span<const Silent
   return cars;
 }
 
-// Calls `take` with each car that is in line with one, and how far behind that it is.
-void for_each_in_line(const Placed& car, std::span<const Placed> cars, const auto& take) {
-  const match::Frame frame{car.place, match::Frame::metres_per_x_at(car.place)};
-  const auto reach = static_cast<int64_t>(kLineM / frame.metres_per_x());
-  const auto [own_band, x] = car.key();
-  for (const int32_t band : {own_band - 1, own_band, own_band + 1}) {
-    for (auto other = std::ranges::lower_bound(cars, Key{band, x - reach}, {}, &Placed::key);
-         other != cars.end() && other->key() <= Key{band, x + reach}; ++other) {
-      if (other->direction.dot(car.direction) < kSameWayCosine) continue;
-      const match::Vec apart = frame.to_metres(other->place);
-      const float behind_m = -apart.dot(car.direction);
-      const float aside_m = (apart + car.direction * behind_m).length();
-      if (std::abs(behind_m) <= kLineM && aside_m <= kAsideM + kAsidePerM * std::abs(behind_m)) take(*other, behind_m);
+// The sorted cars. When a stadium's phones fall silent, each has thousands near it, but few that came later than it.
+struct Lines {
+  static constexpr size_t kBlock = 32;
+
+  explicit Lines(std::vector<Placed> sorted) : cars(std::move(sorted)) {
+    for (size_t index = 0; index < cars.size(); ++index) {
+      if (index % kBlock == 0) least_silent_s.push_back(cars[index].silent_s);
+      least_silent_s.back() = std::min(least_silent_s.back(), cars[index].silent_s);
     }
   }
-}
+
+  // Calls `take` with each car that is in line with one and has been silent for less than `under_s`, and with how far
+  // behind that it is, until `take` returns true. It looks only so far to the east and west.
+  bool any_in_line(const Placed& car, float under_s, float within_m, const auto& take) const {
+    const match::Frame frame{car.place, match::Frame::metres_per_x_at(car.place)};
+    const auto reach = static_cast<int64_t>(within_m / frame.metres_per_x());
+    const auto [own_band, x] = car.key();
+    for (const int32_t band : {own_band - 1, own_band, own_band + 1}) {
+      size_t index = std::ranges::lower_bound(cars, Key{band, x - reach}, {}, &Placed::key) - cars.begin();
+      for (; index < cars.size() && cars[index].key() <= Key{band, x + reach}; ++index) {
+        if (least_silent_s[index / kBlock] >= under_s) {
+          index += kBlock - 1 - index % kBlock;
+          continue;
+        }
+        const Placed& other = cars[index];
+        if (other.silent_s >= under_s || other.direction.dot(car.direction) < kSameWayCosine) continue;
+        const match::Vec apart = frame.to_metres(other.place);
+        const float behind_m = -apart.dot(car.direction);
+        const float aside_m = (apart + car.direction * behind_m).length();
+        const bool is_in_line = std::abs(behind_m) <= kLineM && aside_m <= kAsideM + kAsidePerM * std::abs(behind_m);
+        if (is_in_line && take(other, behind_m)) return true;
+      }
+    }
+    return false;
+  }
+
+  // In a crowd, the nearest few nearly always settle it.
+  bool has_in_line(const Placed& car, float under_s, const auto& is_wanted) const {
+    return any_in_line(car, under_s, kStretchM, is_wanted) || any_in_line(car, under_s, kLineM, is_wanted);
+  }
+
+  std::vector<Placed> cars;
+  // Of each block of cars.
+  std::vector<float> least_silent_s;
+};
 
 // Two lanes fill side by side, so a car that came at much the same time does not count.
-void note_if_passed(Placed& car, std::span<const Placed> cars) {
-  for_each_in_line(car, cars, [&car](const Placed& other, float behind_m) {
-    car.is_passed |= behind_m < kCarM && other.silent_s < car.silent_s - SilentCar::kLeastS;
-  });
+bool has_been_passed(const Placed& car, const Lines& lines) {
+  const auto is_as_far = [](const Placed&, float behind_m) { return behind_m < kCarM; };
+  return lines.has_in_line(car, car.silent_s - SilentCar::kLeastS, is_as_far);
 }
 
 // How much of a car's silence the others bear out. Each that was passed shows that silence here means a phone going
-// off, as at a drop-off.
-float borne_out_s(const Placed& car, std::span<const Placed> cars) {
-  if (car.is_passed) return 0;
+// off, as at a drop-off. It may return 0 for anything under `wanted_s`.
+float borne_out_s(const Placed& car, const Lines& lines, float wanted_s) {
+  constexpr float kRoundingS = 0.01F;
+  const float late_enough_s = car.silent_s + SilentCar::kLeastS - wanted_s + kRoundingS;
+  if (car.is_passed || !lines.has_in_line(car, late_enough_s, [](const Placed&, float) { return true; })) return 0;
   float joiners = 0;
   float least_silent_s = car.silent_s;
-  for_each_in_line(car, cars, [&](const Placed& other, float behind_m) {
+  lines.any_in_line(car, std::numeric_limits<float>::infinity(), kLineM, [&](const Placed& other, float behind_m) {
     const int each = other.is_passed ? -kJoinersPerPassed : int{other.silent_s < car.silent_s && behind_m >= kCarM};
     joiners += static_cast<float>(each) * other.count;
     least_silent_s = std::min(least_silent_s, other.silent_s);
+    return false;
   });
   return joiners < kJoiners ? 0 : car.silent_s - least_silent_s + SilentCar::kLeastS;
 }
@@ -129,8 +161,8 @@ Hold hold_of(const PieceGraph& graph, const SilentCar& car, float from_s, float 
 }  // namespace
 
 Observations SilentLines::review(std::span<const SilentCar> silent) {
-  std::vector<Placed> cars = place_sample(graph_, silent);
-  for (Placed& car : cars) note_if_passed(car, cars);
+  Lines lines{place_sample(graph_, silent)};
+  for (Placed& car : lines.cars) car.is_passed = has_been_passed(car, lines);
 
   // A shorter halt is measured by the car's own track when it moves again.
   constexpr float kFollowedS = match::kLongestMoveMs / 1000.F;
@@ -140,12 +172,13 @@ Observations SilentLines::review(std::span<const SilentCar> silent) {
     const auto known = before.find(car.driver);
     if (known != before.end() && car.silent_s > kFollowedS) reported_s_.insert(*known);
   }
-  for (const Placed& car : cars) {
+  for (const Placed& car : lines.cars) {
     if (car.silent_s <= kFollowedS) continue;
     const auto known = before.find(car.driver);
     const float reported_s = known == before.end() ? 0 : known->second;
-    const float stood_s = borne_out_s(car, cars);
-    if (stood_s < std::max(reported_s, kFollowedS) + 1 || leads_underground(graph_, car.spot, kMouthM)) continue;
+    const float wanted_s = std::max(reported_s, kFollowedS) + 1;
+    const float stood_s = borne_out_s(car, lines, wanted_s);
+    if (stood_s < wanted_s || leads_underground(graph_, car.spot, kMouthM)) continue;
     reported_s_[car.driver] = stood_s;
     // Those who have passed since it halted count against it.
     if (reported_s == 0) out.held.emplace_back(hold_of(graph_, car, 0, 0));
