@@ -159,4 +159,35 @@ The planner moved regions between nodes that were all behind. Pushes were refuse
 - While the busiest node's owners use under 40% of its threads, a region moves only to a node with under 70% of its work.
 - [The jump itself is cheaper](probe-costs.md#when-every-driver-jumps).
 
-These three rules have not been run at that size, and have no test of their own.
+These rules were not enough, as the next section shows.
+
+## An overload, made small
+
+Two traffic nodes of two threads shared one core, with 1.9 M segments, and `kestrel simulate` sent a burst of 5 M probes. With 500,000 drivers the core was 75% busy in calm.
+A jump of that fleet did no harm even before the rules above: followers fell 12 s behind, and no answer aged. The burst did. Neither build had recovered after 110 and 150 s, and answers became 73 s old without the rules and 113 s with them.
+
+| What kept it going | How it showed | Now |
+|---|---|---|
+| **The crowd's phones fall silent, and each was compared with thousands near it** | A minute after the burst, the region's backlog stood still for 10 to 15 s at a time, with `SilentLines::review` high in the profile. The leader took the owner for stuck, and the next owner met the same | The search skips blocks of cars that fell silent too early to matter, looks at the nearest first, and stops at the first that settles it. The verdicts are the same |
+| The burst's region moved | The last owner goes on until the next has caught up, so both matched the backlog | A region stays if it is, or has just been, over 5 s behind and twice as far as another on its node |
+| A follower that had stood still was promoted beside a living owner | The backlog rose from 0.7 M to 2.5 M | Over 10 s behind, it first asks that owner for a copy |
+| Copies began the moment that owners had caught up | One took 30 s of a full core, and its node fell behind again | They wait for a quarter of the time that the node was behind, up to 20 s. A follower's copy is packed at a low priority, and turned into columns about twice as fast |
+| A node counted as behind only while its reads were full | A read holds 8 MB of a log, which is many seconds of a small fleet | A slice that takes 3 s with its wait counts too |
+| A stalled region went to a node that was as late, and a lost node's to followers that had long stood still | In the simulation | The former goes only to a node that is half as late, and the latter to the lightest that is not behind |
+| A move waited a minute for a copy that its node refused, as another region there was behind | In the simulation | It does not wait |
+| A loss starts takeovers and new followers' copies at once | From the code; not timed | Copies wait for the takeovers, for at most 20 s |
+
+With 350,000 drivers, both builds ran at once on a core each, and changed cores between runs. The machine was very busy. The changes were timed only together.
+
+| | Before | Now |
+|---|---|---|
+| From the burst until answers were as young as in calm, s | 125; over 145; 95 | 65; 50; 45 |
+| Oldest answer, s | 62; 65; 45 | 50; 40; 38 |
+| Until every region had a follower again, s | 155; 105; 120 | 95; 75; 70 |
+
+The burst's own matching is about 35 s of that core, which is the floor. With 500,000 drivers, one run that had only the first three changes, in a simpler form, still had ages of 17 to 36 s when it ended. That run led to the fourth.
+
+Turning 1 MiB into columns took 0.8 to 1.0 ms and now takes 0.35 to 0.5, but 0.7 for rows of 12 bytes. Turning it back took 0.9 to 2.0 ms, and now takes 0.35 to 0.8. Each is the range of three runs in turn, for ten widths.
+
+**Left.** A draft that takes seconds does not make followers stand still, as a continent's might then never move. An owner that is busy in one long job still looks stuck after 12 s.
+While the burst was refused, the simulator's steady batches waited behind it in the same client, and up to 400 failed.
