@@ -164,7 +164,7 @@ These rules were not enough, as the next section shows.
 ## An overload, made small
 
 Two traffic nodes of two threads shared one core, with 1.9 M segments, and `kestrel simulate` sent a burst of 5 M probes. With 500,000 drivers the core was 75% busy in calm.
-A jump of that fleet did no harm even before the rules above: followers fell 12 s behind, and no answer aged. The burst did. Neither build had recovered after 110 and 150 s, and answers became 73 s old without the rules and 113 s with them.
+A jump of that fleet did no harm even before the rules above: followers fell 12 s behind, and no answer aged. The burst did. Neither build had recovered after 110 and 150 s, and answers became 73 s old without the rules (on one thread a node) and 113 s with them.
 
 | What kept it going | How it showed | Now |
 |---|---|---|
@@ -185,9 +185,9 @@ With 350,000 drivers, both builds ran at once on a core each, and changed cores 
 | Oldest answer, s | 62; 65; 45 | 50; 40; 38 |
 | Until every region had a follower again, s | 155; 105; 120 | 95; 75; 70 |
 
-The burst's own matching is about 35 s of that core, which is the floor. With 500,000 drivers, one run that had only the first three changes, in a simpler form, still had ages of 17 to 36 s when it ended. That run led to the fourth.
+Matching the backlog itself takes 45 to 60 s of that core in both, so what has gone is the relapse after it. With 500,000 drivers, one run before the fourth change still had ages of 17 to 36 s after two minutes. The final build was not given that burst.
 
-Turning 1 MiB into columns took 0.8 to 1.0 ms and now takes 0.35 to 0.5, but 0.7 for rows of 12 bytes. Turning it back took 0.9 to 2.0 ms, and now takes 0.35 to 0.8. Each is the range of three runs in turn, for ten widths.
+Turning 1 MiB into columns took 0.6 to 1.0 ms and now takes 0.3 to 0.5, but 0.7 for rows of 12 bytes. Turning it back took 0.9 to 2.0 ms, and now takes 0.35 to 0.8. Each is the range of three runs in turn, for ten widths.
 
 **Left.** A draft that takes seconds does not make followers stand still, as a continent's might then never move. An owner that is busy in one long job still looks stuck after 12 s.
 While the burst was refused, the simulator's steady batches waited behind it in the same client, and up to 400 failed.
