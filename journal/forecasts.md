@@ -100,3 +100,13 @@ Those runs and a reading of the code found five faults. Each has a test in `Fore
 | A departure was unmarked with traffic 20 minutes old | A square that regions share has their newest time, but their forecasts are up to a minute apart | A region that has heard of the square since its forecast goes first. Always taking the oldest would let a region that never hears a square degrade it for good |
 | After an outage, `refuseDegraded` refused departures for up to 65 s longer than calls for now | A region waited for its turn | It announces a new forecast at once if a busy place's feed is back, or its backlog has shrunk by over 65 s. Ending the old one at once would make every slot cold. Thin places do not count, as they come and go all day |
 | At a period of 15 s, an announced forecast could be thrown away, which made its slots cold | An extra snapshot came under 8 s after the announcement, and over 65 s after the last | The announced one takes its place |
+
+**A kept metric made closures late.** On three crowded cores, the run with metrics took 3 to 12 s from a snapshot's id to its service with `--keep-metric no-toll`, and 245 answers were degraded for a late override.
+Without the flag it took 2 to 8 s, and none was. That is one run each. The hold-up of 3 s leaves staging only 0.25 s of `kSpreadAllowance`. It is now a second whenever a known closure would otherwise be late.
+That took 2 to 9 s, and left 35 such answers, so the fault is [still open](bugs/kept-metric-delays-overrides.md). A speed override can still be 2 s later than without the flag. A second for every change of an override would have made calls with `avoid` wait for changes that are on time.
+
+**The tests were tried on twelve planted faults.** Two passed: an age that leaves out `lag_ms`, and a near slot that is held to the small budget. Both now fail a test.
+
+**The manifest doubles.** On 20 M segments, while 600,000 drivers' places were still being learned, forecasts were 26 to 34 kB of 57 to 65 kB. At the 199 kB of places in [ages-by-place.md](ages-by-place.md), that would be about 420 kB. No continent was run.
+
+**`peak-departure-matching-fails` passed** in one run on four crowded cores: 6 of 6,674 calls failed after its warm-up, and 0.26% in the worst 10 s. About 500 failed in the warm-up. The node's [memory](bugs/near-slots-can-fill-a-node.md) was over its budget.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "overlay/border_floor.h"
+#include "query/metrics/metric_keeper.h"
 #include "snapshot/weights/metric_recipe.h"
 #include "support/maps.h"
 
@@ -154,6 +155,15 @@ TEST_F(MetricCacheTest, OnlyNearSlotsAndKeptMetricsMayPassTheBudget) {
   EXPECT_EQ(roomy.bytes_alive(), 3 * kPartBytes);
   for (int slot = 3; slot < 6; ++slot) add_to_roomy(key_of(slot).metric);
   EXPECT_EQ(roomy.bytes_alive(), 3 * kPartBytes);
+}
+
+TEST(KeptMetrics, PutOffASwitchOnlyWhileNoClosureWouldBeLate) {
+  const Instant now = BootClock::now();
+  snapshot::Snapshot in_service;
+  in_service.overdue.add(Instant::max());
+  in_service.overdue.add(now + 6s);
+  EXPECT_EQ(hold_up_for_kept(in_service, now), 3s);
+  EXPECT_EQ(hold_up_for_kept(in_service, now + 2s), 1s);
 }
 
 TEST(BorderFloor, NoWayBeatsItAtTopSpeed) {

@@ -68,6 +68,14 @@ StagedPtr with_next_forecasts(const Staged& newest) {
 
 }  // namespace
 
+Duration hold_up_for_kept(const snapshot::Snapshot& in_service, Instant now) {
+  const Instant switched = now + kLongestHoldUpForKept + timers::kRenewalPeriod + timers::kLease;
+  for (const RegionId region : in_service.overdue.ids()) {
+    if (in_service.is_overdue(region, switched)) return kLongestHoldUp;
+  }
+  return kLongestHoldUpForKept;
+}
+
 // All but the customizing is done on `thread_`.
 class MetricKeeper::Workshop {
  public:
@@ -543,7 +551,9 @@ class MetricKeeper::Workshop {
 
 MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
                            const MetricOptions& options)
-    : budget_bytes_(options.budget_bytes), workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
+    : shelf_(shelf),
+      budget_bytes_(options.budget_bytes),
+      workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
 
 MetricKeeper::~MetricKeeper() = default;
 
@@ -564,8 +574,11 @@ void MetricKeeper::provide_border(const pb::BorderRequest& request, Instant dead
 void MetricKeeper::renew() {
   workshop_->blobs().follow_shelf();
   const bool keeps_metrics = workshop_->keeps_metrics();
-  if (keeps_metrics || bytes() != 0)
-    workshop_->start_renewal().wait_for(keeps_metrics ? kLongestHoldUpForKept : kLongestHoldUp);
+  if (!keeps_metrics && bytes() == 0) return;
+  Duration hold_up = kLongestHoldUp;
+  if (const StagedPtr in_service = shelf_.choose(0); keeps_metrics && in_service)
+    hold_up = hold_up_for_kept(*in_service->snapshot, BootClock::now());
+  workshop_->start_renewal().wait_for(hold_up);
 }
 
 bool MetricKeeper::has_kept_metrics(Home region) const { return workshop_->has_kept_metrics(region); }

@@ -23,6 +23,9 @@ struct MetricOptions {
   std::set<MetricId> kept;
 };
 
+// For how long kept metrics may put a switch off. A closure that the snapshot in service lacks goes before them.
+Duration hold_up_for_kept(const snapshot::Snapshot& in_service, Instant now);
+
 // Gives calls the costs of the metrics that are not live. It customizes held regions on demand, side by side and on
 // threads that give way to calls, and asks replicas for the borders of the others. Every method may be called from any
 // thread.
@@ -43,7 +46,7 @@ class MetricKeeper {
   void provide_border(const pb::BorderRequest& request, Instant deadline,
                       Callback<void(Result<pb::BorderResponse>)> done);
   // Call it when the shelf has changed. It makes what is in demand for the newest snapshot, and blocks meanwhile for up
-  // to a second, or three with kept metrics. Putting the switch off by that spares those calls a wait. It goes on in
+  // to a second, or as hold_up_for_kept says. Putting the switch off by that spares those calls a wait. It goes on in
   // the background with the slots of the next forecasts.
   void renew();
   // Whether the kept metrics have been made once for a held region, or could not be.
@@ -57,6 +60,7 @@ class MetricKeeper {
 
  private:
   class Workshop;
+  const Shelf& shelf_;
   const uint64_t budget_bytes_;
   std::unique_ptr<Workshop> workshop_;
   net::ByteBudget unfinished_answers_{size_t{256} << 20};
