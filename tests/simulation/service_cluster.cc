@@ -31,14 +31,14 @@ std::vector<std::string> urls_of(const Machines& nodes) {
 // A run of 0.8.0 keeps no vote. No real one can follow a run that has kept one.
 class ServiceCluster::Votes final : public SimulatedVoteDisk {
  public:
-  Votes(Machine& machine, ServiceCluster& cluster, const snapshot::pb::Voter& voter)
+  Votes(Machine& machine, ServiceCluster& cluster, const snapshot::pb::Voter& voter, bool is_kept)
       : SimulatedVoteDisk(cluster.world, cluster.host(machine).votes),
-        is_old_(!voter.knows_seats()),
+        keeps_none_(!voter.knows_seats() || !is_kept),
         lies_(cluster.bug_ == ServiceBug::kVotesUnsynced) {
-    if (is_old_) cluster.host(machine).votes = {};
+    if (keeps_none_) cluster.host(machine).votes = {};
   }
 
-  snapshot::VoteDisk* disk() { return is_old_ ? nullptr : this; }
+  snapshot::VoteDisk* disk() { return keeps_none_ ? nullptr : this; }
 
   void save(const snapshot::Vote& vote, net::Loop& loop, Callback<void(bool)> done) override {
     if (!lies_) return SimulatedVoteDisk::save(vote, loop, std::move(done));
@@ -47,14 +47,14 @@ class ServiceCluster::Votes final : public SimulatedVoteDisk {
   }
 
  private:
-  const bool is_old_;
+  const bool keeps_none_;
   const bool lies_;
 };
 
 struct ServiceCluster::IngestNode {
   IngestNode(Machine& machine, ServiceCluster& cluster)
       : voter(cluster.voter_on(machine)),
-        votes(machine, cluster, voter),
+        votes(machine, cluster, voter, cluster.kept_ != VotesKept::kByNone),
         known(cluster.host(machine).on_disk),
         switcher(machine, machine.router(), voter, views,
                  {.members = [&] { return cluster.host(machine).members; },
@@ -86,7 +86,7 @@ struct ServiceCluster::QueryNode {
       : world(machine.world()),
         host(cluster.host(machine)),
         voter(cluster.voter_on(machine)),
-        votes(machine, cluster, voter),
+        votes(machine, cluster, voter, cluster.kept_ == VotesKept::kByAll),
         lease(
             machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed, {},
             votes.disk()),
@@ -157,8 +157,8 @@ struct ServiceCluster::Client {
   net::Scope scope;
 };
 
-ServiceCluster::ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug)
-    : world(seed), bug_(bug) {
+ServiceCluster::ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug, VotesKept kept)
+    : world(seed), bug_(bug), kept_(kept) {
   for (size_t i = 0; i < ingest_nodes; ++i) members.push_back(add_ingest_node());
   for (size_t i = 0; i < query_nodes; ++i) add_query_node();
   add<Client>("http://client:1", {});

@@ -33,6 +33,9 @@ enum class ServiceBug {
   kRebuildsUnseen,
 };
 
+// Query nodes keep no vote without an anchor, and no node does with --cautious-restart.
+enum class VotesKept { kByAll, kByIngestNodes, kByNone };
+
 inline void PrintTo(ServiceBug bug, std::ostream* out) { *out << static_cast<int>(bug); }
 
 class ServiceCluster {
@@ -65,7 +68,8 @@ class ServiceCluster {
     bool is_changing_members = false;
   };
 
-  ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug = ServiceBug::kNone);
+  ServiceCluster(uint64_t seed, size_t ingest_nodes, size_t query_nodes, ServiceBug bug = ServiceBug::kNone,
+                 VotesKept kept = VotesKept::kByAll);
   ~ServiceCluster() { world.shut_down(); }
 
   // It is no member until set_members() makes it one.
@@ -148,6 +152,7 @@ class ServiceCluster {
   void plant_bug_in(snapshot::pb::Electorate& electorate, const Machine& leader);
 
   const ServiceBug bug_;
+  const VotesKept kept_;
   std::map<std::string, Host> hosts_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::set<std::pair<std::string, std::string>> blocks_;

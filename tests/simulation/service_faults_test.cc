@@ -24,12 +24,14 @@ struct Plan {
   bool is_small = keeps_nodes;
   bool begins_as_old_release = false;
   Duration calm = 10s;
+  VotesKept votes = VotesKept::kByAll;
 };
 
 class FaultRun {
  public:
   FaultRun(uint64_t seed, const Plan& plan)
-      : cluster_(seed, seed % 4 == 0 ? 5 : 3, kQueryNodes[seed % (plan.is_small ? 3 : kQueryNodes.size())], plan.bug),
+      : cluster_(seed, seed % 4 == 0 ? 5 : 3, kQueryNodes[seed % (plan.is_small ? 3 : kQueryNodes.size())], plan.bug,
+                 plan.votes),
         plan_(plan) {
     cluster_.let_clocks_drift();
     if (plan.begins_as_old_release) cluster_.go_back_to_old_release(1 + seed / 3 % 3);
@@ -343,6 +345,13 @@ TEST_P(ServiceUnderFaults, AnyOneOfThreeQueryNodesMovesOnWithNoOperator) {
   expect_no_fault([](uint64_t seed) { return FaultRun(seed, {.keeps_nodes = true}).play(); });
 }
 
+TEST_P(ServiceUnderFaults, NorWhereRestartedNodesKeepNoVote) {
+  expect_no_fault([](uint64_t seed) {
+    const VotesKept votes = seed / 2 % 2 == 0 ? VotesKept::kByNone : VotesKept::kByIngestNodes;
+    return FaultRun(seed, {.keeps_nodes = seed % 2 == 0, .votes = votes}).play();
+  });
+}
+
 TEST_P(ServiceUnderFaults, NoSnapshotGoesBackIfTheyBeginAtOnceAndPileUp) {
   expect_no_fault([](uint64_t seed) { return FaultRun(seed, {.calm = 0s}).play_without_relief(); });
 }
@@ -371,11 +380,14 @@ TEST_P(PlantedServiceBug, IsCaughtByMostSeeds) {
   const auto caught = std::ranges::count_if(tried, [](uint64_t seed) {
     const ServiceBug bug = GetParam();
     const bool is_of_seats = bug >= ServiceBug::kSeatsEndFromCommit && bug <= ServiceBug::kSeatsNeverExpire;
+    // Folders and farewells tell that a voter has gone, and a node that keeps its vote has not.
+    const bool is_of_gone_voters = bug == ServiceBug::kFoldersProveNothing || bug == ServiceBug::kFarewellsUnsaid;
     FaultRun run{seed,
                  {.bug = bug,
                   .keeps_nodes = bug == ServiceBug::kFoldersProveNothing,
                   .is_small = is_of_seats || bug == ServiceBug::kFoldersProveNothing,
-                  .begins_as_old_release = bug == ServiceBug::kOldSeatsExpire}};
+                  .begins_as_old_release = bug == ServiceBug::kOldSeatsExpire,
+                  .votes = is_of_gone_voters ? VotesKept::kByNone : VotesKept::kByAll}};
     return !(is_of_seats ? run.play_long_cuts() : run.play()).empty();
   });
   fmt::print("{} of {} seeds catch it\n", caught, tried.size());
