@@ -62,4 +62,8 @@ On the continent that would be 43 bytes more than its 150, and 85 more for an ow
 For a new query node with eight threads that is about even, by count: 43 ns more at 1 GB/s, against 290 ns shared by eight. But ingest nodes keep whole maps. The continent would grow from 14.3 to 24.5 GB, which did not fit the machines that it ran on.
 And four maps of 60 M would no longer fit the chart's disks of 50 GiB. So **layouts are stored by default only up to 32 M segments.** A larger map is served as an old one is: each node builds its own regions' layouts. `--layouts` is for those with the disk.
 
+The default was at first never applied: the parser of options sets a flag's variable to false, which read as `--no-layouts`. No test had built a map through the command and looked. `layouts_test.py` does.
+
+During an upgrade, a new node accepted such a map, and each node of 0.10.0 then fetched and refused it again and again. Nothing was lost, and a switch waited. `map stage` now names those nodes and stops before the upload.
+
 I did not time searches or matching on mapped arrays against private ones. They depend on the file system's huge pages, as the rest of the map does.

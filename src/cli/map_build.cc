@@ -122,8 +122,10 @@ void add_options(CLI::App& app, Options& options) {
       ->allow_extra_args(false);
   app.add_option("--threads", options.threads, "By default, one a core. The map is the same on any number")
       ->check(CLI::Range(1, 1024));
-  app.add_flag("--layouts,!--no-layouts", options.stores_layouts,
-               "Whether the file is 75% larger, and nodes start sooner. By default it is, up to 32 M segments");
+  // A variable that is bound to a flag is set to false at once, so it could not show that neither was given.
+  app.add_flag_function(
+      "--layouts,!--no-layouts", [&options](int64_t count) { options.stores_layouts = count > 0; },
+      "Whether the file is 75% larger, and nodes start sooner. By default it is, up to 32 M segments");
   app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 

@@ -1,6 +1,9 @@
 // The three commands that give a running cluster a new map. Each orders a step, and then only watches the status.
+#include <fmt/ranges.h>
+
 #include <thread>
 
+#include "base/features.h"
 #include "cli/any_node.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
@@ -8,6 +11,7 @@
 #include "client/methods.h"
 #include "cluster/methods.h"
 #include "cluster/outsider.h"
+#include "cluster/status_text.h"
 #include "node/map_copies.h"
 #include "overlay/layout.h"
 #include "snapshot/methods.h"
@@ -20,6 +24,7 @@ using cluster::pb::NodeStatus;
 using cluster::pb::Status;
 using snapshot::pb::OrderMapRequest;
 
+constexpr FeatureLevel kLayoutsLevel = 3;
 constexpr Duration kPollPeriod = 250ms;
 // The status is the controller's, and so a little ahead of the other nodes.
 constexpr Duration kViewsArriveWithin = 1s;
@@ -59,6 +64,20 @@ void check_held(const Status& status, const std::string& map_id) {
   if (is_held(status, map_id)) return;
   fail(Code::kFailedPrecondition, "no live node has map {}; give its file to `kestrel map stage`, and then switch",
        map_id);
+}
+
+// Nodes of release 0.10.0 would fetch such a map, refuse it and fetch it again, for as long as it is staged.
+void check_readable(const Status& status, const map::Map& map) {
+  if (map.arrays().layouts.empty() || status.level() >= kLayoutsLevel) return;
+  std::vector<std::string_view> old;
+  for (const NodeStatus& one : status.nodes()) {
+    if (cluster::is_awaited(one) && one.node().level() < kLayoutsLevel) old.push_back(one.node().name());
+  }
+  if (old.empty()) return;
+  fail(Code::kFailedPrecondition,
+       "map {} has layouts, which these nodes are too old to read: {}; upgrade them first, or build the map with "
+       "--no-layouts",
+       map.id(), fmt::join(old, ", "));
 }
 
 // With the troubles of the nodes that lack the map, such as a full disk.
@@ -165,6 +184,7 @@ int stage(const Options& options) {
     next = BootClock::now() + kUploadShowsWithin;
   };
   const Status before = session.status();
+  check_readable(before, map);
   keep_supplied(before);
   OrderMapRequest request;
   request.set_stage(id);

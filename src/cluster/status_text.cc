@@ -122,7 +122,7 @@ std::string level_text(const pb::Status& status) {
   uint32_t highest = 0;
   std::vector<std::string_view> behind;
   for (const pb::NodeStatus& one : status.nodes()) {
-    if (!one.alive() && (one.node().draining() || one.report().stopping())) continue;
+    if (!is_awaited(one)) continue;
     highest = std::max(highest, one.node().level());
     if (one.node().level() <= status.level()) behind.push_back(one.node().name());
   }

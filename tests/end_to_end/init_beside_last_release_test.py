@@ -14,6 +14,10 @@ ALL = ("i0", "i1", "i2")
 
 @unittest.skipUnless(Path(OLD).exists(), "the last release has not been built")
 class InitBesideAnOldQueryNode(Nodes):
+    def setUp(self):
+        with mock.patch("harness.KESTREL", OLD):
+            super().setUp()
+
     def make_anew(self, *origin):
         self.kill(*ALL)
         for name in ALL:

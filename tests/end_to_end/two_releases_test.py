@@ -96,7 +96,13 @@ class TwoReleases(ClusterTest):
         time.sleep(SETTLING_S)
         waiting = f"level {LEVEL - 1}, until these are upgraded: {last['name']}\n"
         self.assertIn(waiting, succeed("status", "--url", self.url))
+        with_layouts = self.folder / "next.map"
+        succeed("map", "build", self.osm, "--out", with_layouts)
+        stage = ("map", "stage", with_layouts, "--url", self.url, "--timeout", 30)
+        self.assertIn(f"too old to read: {last['name']}; upgrade them first", run(*stage).stderr)
+        self.assertNotIn("staged", self.status()["maps"])
         process = self.upgrade(last)
+        succeed(*stage)
         wait_for("the level to rise", lambda: self.status()["level"] == LEVEL)
         return last, process
 
