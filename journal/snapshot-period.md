@@ -15,7 +15,7 @@ a platform's load. The aim was 3. Three copies are the least that outlast a zone
 | **The leader rests between rounds of 5 s, while all is calm** | Chosen |
 
 The rest comes on top of the period, and anything amiss ends it. So every timer for a failure still counts in periods of 5 s, and the judge of owners is unchanged.
-The manifest says how long a rest may follow it, so the other ingest nodes wait as much longer, and labels are weighed against the calls of the whole period.
+The manifest says how long a rest may follow it, so owners hold on as much longer, and labels are weighed against the calls of the whole period.
 
 | Ends the rest | Why |
 |---|---|
@@ -24,7 +24,11 @@ The manifest says how long a rest may follow it, so the other ingest nodes wait 
 | A famine, or one that 15 s more of silence would bring | The alert comes within 120 s, and a feed that returns shows at once |
 | A seal that is late by three fifths of the long period | Its owner may be stuck |
 
-One promise is weaker: a leader that lives but commits nothing is replaced within 15 s of the end of its rest, so within 25 s.
+## A stuck leader
+
+At first the other ingest nodes added the manifest's rest to their patience. So a leader that was alive but stuck kept its place for 10 s longer, even if an override had ended its rest at once.
+Now the publisher vouches for its rest in the heartbeats, and only while its looks at the store find nothing new. Patience counts from the last such word, and ends 19 s after the last commit whatever the leader says.
+That leaves the round after a whole rest 3 s for seals and nearly 1 s to commit, where other rounds have at least 1.5 s. A needless election costs only the next rest. A period of 14 s would have kept the 1.5 s, for 7% more staging.
 
 ## How long
 
@@ -35,6 +39,9 @@ is 5% of each, so the case that mattered would have kept 5 s. So one copy must a
 
 At first any late seal ended the rest for 20 s. A real cluster with one thread for its owners then rested in only 2 of 13 gaps. And on the continent the slowest seal takes 4.4 s, where a round waits 3 s,
 so it would never have rested. Slow owners gain most from a rest. Late seals now go into an extra snapshot, in which only their regions are staged.
+
+That brought a bug. An extra snapshot lists the orders that have come since its round began, but its seals lack them. The leader's next look then found nothing new, and the override waited for the whole rest.
+On the continent, where every round has an extra, that would have been over a quarter of all overrides. Now an extra that enters an order ends the rest, and no extra begins one.
 
 ## What it gains and costs
 

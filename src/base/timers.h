@@ -7,7 +7,8 @@
 
 namespace kestrel::timers {
 
-// The promises. The first three are for the default snapshot period, and the first counts from the end of a rest.
+// The promises. The first three are for the default snapshot period, and the first counts from when the leader last
+// committed or rested.
 constexpr Duration kStuckLeaderReplacedWithin = 15s;
 constexpr Duration kLostOwnersProbesInSnapshotWithin = 10s;
 constexpr Duration kRecoveredWithin = 20s;
@@ -78,6 +79,11 @@ static_assert(kLeaderSilent + kElection + kFirstView <= kLeaderReplacedWithin);
 
 static_assert(leader_patience(kSnapshotPeriod) + kElection + seal_patience(kSnapshotPeriod) <=
               kStuckLeaderReplacedWithin);
+
+// A leader that commits nothing for this long is replaced, however it has rested. That leaves time for a whole rest and
+// a round that waits for seals. No switch of maps comes straight after a rest.
+constexpr Duration kRestedLeaderPatience = kRecoveredWithin - kElection;
+static_assert(kMaxSnapshotPeriod + seal_patience(kSnapshotPeriod) + 900ms <= kRestedLeaderPatience);
 
 // The owner is lost just before it would have sealed. Its successor's first seal is committed as soon as it comes.
 static_assert(kSnapshotPeriod + kDeadAfter + kHeartbeatPeriod + 4 * kLeaderTick + kOwnerStartAllowance <=

@@ -100,10 +100,17 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
 }
 
 void add_timing(CLI::App& app, node::NodeOptions& node) {
-  add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
-              timers::kMaxSnapshotPeriod)
-      ->each([&node](const std::string& /*seconds*/) { node.ingest.longest_period = 0s; })
-      ->default_str("5, or up to 15 on a large map");
+  CLI::Option* const fixed_period =
+      add_seconds(app, "--snapshot-period", node.ingest.snapshot_period, "Ingest: seconds between snapshots",
+                  timers::kMaxSnapshotPeriod)
+          ->each([&node](const std::string& /*seconds*/) { node.ingest.calm_period = 0s; })
+          ->default_str("5, or up to 15 on a large map");
+  app.add_option_function<int>(
+         "--calm-period", [&node](int seconds) { node.ingest.calm_period = seconds * 1s; },
+         "Ingest: seconds between snapshots while all is calm; orders and trouble bring back 5")
+      ->check(CLI::Range(timers::kSnapshotPeriod / 1s, timers::kMaxSnapshotPeriod / 1s))
+      ->default_str("by the cost of staging")
+      ->excludes(fixed_period);
   // Lets tests meet forecasts on a small map. It is hidden, as such a map gains nothing by them. See
   // journal/forecasts.md.
   app.add_option("--forecasts-from", node.ingest.least_segments_for_forecasts)

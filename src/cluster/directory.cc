@@ -154,7 +154,8 @@ class Directory::Link {
     if (response.leader() != allegiance_.leader) spdlog::info("the leader is at {}", response.leader());
     const Instant now = scope_.now();
     const Instant fit_at = response.leader_is_fit() || response.term() > allegiance_.term ? now : allegiance_.fit_at;
-    allegiance_ = {response.term(), response.leader(), now, response.leader_is_fit(), fit_at};
+    const Instant rested_at = response.leader_is_resting() ? now : allegiance_.rested_at;
+    allegiance_ = {response.term(), response.leader(), now, response.leader_is_fit(), fit_at, rested_at};
     // An unfit leader may be cut off from its peers, and so not know that they have chosen another.
     if (source == response.leader()) heard_directly_ = response.leader_is_fit() ? now : Instant{};
     if (response.has_view()) take_view(std::move(*response.mutable_view()), known);

@@ -21,8 +21,8 @@ struct DirectoryOptions {
   std::string map_id;
   std::vector<uint32_t> region_segments;
   Duration snapshot_period = timers::kSnapshotPeriod;
-  // The longest that the period may grow to, where staging is dear. With less than the period, that is fixed.
-  Duration longest_period = timers::kMaxSnapshotPeriod;
+  // What the period grows to while all is calm. If empty, the leader goes by the cost of staging.
+  std::optional<Duration> calm_period;
   std::shared_ptr<const net::ClusterId> cluster = std::make_shared<net::ClusterId>(0);
   FeatureLevel level = kOwnFeatureLevel;
 };

@@ -28,7 +28,7 @@ struct IngestOptions {
   std::string previous_secret;
   Duration snapshot_period = timers::kSnapshotPeriod;
   // As in cluster::DirectoryOptions.
-  Duration longest_period = timers::kMaxSnapshotPeriod;
+  std::optional<Duration> calm_period;
   size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
   store::Budgets budgets;
   // For the regions that this node adopts.

@@ -66,7 +66,7 @@ net::ServerOptions server_options(const NodeOptions& options, const CallersFile*
 cluster::DirectoryOptions directory_options(const NodeOptions& options, const map::Map& map, const std::string& url) {
   cluster::DirectoryOptions directory{.ingest_urls = normal_urls(options.ingest_urls), .map_id = map.id()};
   directory.snapshot_period = options.ingest.snapshot_period;
-  directory.longest_period = options.ingest.longest_period;
+  directory.calm_period = options.ingest.calm_period;
   directory.cluster = options.server.credentials.cluster;
   directory.self.set_name(options.name);
   directory.self.set_role(options.role);

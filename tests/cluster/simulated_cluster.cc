@@ -67,7 +67,8 @@ class SimulatedCluster::Program {
     report.set_problem(conditions_.problem);
     report.set_stopping(conditions_.stopping);
     if (directory.self().role() == pb::INGEST) play_publisher(report);
-    report.set_snapshot(std::max(Duration{0}, (now + timers::kLease - conditions_.staging).time_since_epoch()) /
+    const Instant committed = std::min(now, cluster_.commits_until);
+    report.set_snapshot(std::max(Duration{0}, (committed + timers::kLease - conditions_.staging).time_since_epoch()) /
                         kSnapshotPeriod);
     report.set_in_service(std::max(Duration{0}, (now - Conditions{}.staging).time_since_epoch()) / kSnapshotPeriod);
     if (conditions_.disk != Conditions::Disk::kConfirmed) report.clear_snapshot();
@@ -111,6 +112,8 @@ class SimulatedCluster::Program {
   void play_publisher(pb::Report& report) {
     const std::optional<Mandate> mandate = directory.leadership().mandate();
     if (mandate) cluster_.drained = with_drains(cluster_.drained, mandate->drains);
+    if (mandate) cluster_.term = std::max(cluster_.term, mandate->term);
+    report.set_is_resting(mandate && cluster_.world.now() < cluster_.rests_until);
     report.mutable_drained()->Add(cluster_.drained.begin(), cluster_.drained.end());
     const ViewPtr view = directory.view();
     for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{mandate ? view->region_count() : 0}}) {

@@ -100,6 +100,11 @@ class SimulatedCluster {
   std::map<std::string, Conditions> conditions;
   // What a segment takes on its owner.
   uint64_t bytes_per_segment = 100;
+  // No snapshot is committed after the first time. Up to the second, a leader says that it rests.
+  Instant commits_until = Instant::max();
+  Instant rests_until = Instant::min();
+  // The highest in which a node could have published.
+  uint64_t term = 0;
   // What the store holds. A leader commits to it at once.
   std::set<std::string> drained;
   // The URLs of the store's members, if the nodes know them.

@@ -209,6 +209,29 @@ uint64_t run_with_random_faults(uint64_t seed) {
   return world.trace();
 }
 
+// From the leader's last commit, after which it rests for so long and is then stuck.
+Duration time_to_replace_a_leader(Duration rest) {
+  SimulatedCluster cluster{1, {.regions = 10}};
+  simulation::World& world = cluster.world;
+  const Duration since_commit = (world.now() + timers::kLease - Conditions{}.staging).time_since_epoch();
+  world.run_for(30s - since_commit % SimulatedCluster::kSnapshotPeriod);
+  const Instant start = cluster.commits_until = world.now();
+  cluster.rests_until = start + rest;
+  const uint64_t stuck_term = cluster.term;
+  world.run_until([&] { return cluster.term > stuck_term; }, 1min);
+  return world.now() - start;
+}
+
+TEST(Controller, AStuckLeaderIsReplacedInTimeHoweverLongItHasRested) {
+  for (const Duration rest : {0s, 3s, 6s, 10s, 15s, 60s}) {
+    const Duration took = time_to_replace_a_leader(rest);
+    EXPECT_LE(to_ms(took), to_ms(std::min(rest + timers::kStuckLeaderReplacedWithin, timers::kRecoveredWithin)));
+    // The round that follows a rest has time to wait for seals.
+    const Duration longest_round = timers::seal_patience(timers::kSnapshotPeriod) + 1s;
+    EXPECT_GE(to_ms(took), to_ms(std::min(rest, timers::kMaxSnapshotPeriod) + longest_round));
+  }
+}
+
 TEST(Controller, AllAgreeAgainAfterRandomFaults) {
   for (const uint64_t seed : simulation::seeds(30)) run_with_random_faults(seed);
 }

@@ -103,6 +103,24 @@ TEST_P(Rest, SlowSealsComeInAnExtraSnapshotAndStuckOnesEndIt) {
   EXPECT_TRUE(comes_within(30s, [&] { return cluster_.regions_sealed_by(slow) == 0; }));
 }
 
+// An extra snapshot lists the orders that have come since its round began, but its seals lack them.
+TEST_P(Rest, AnOverrideThatAnExtraSnapshotListsStillEndsIt) {
+  cluster_.jobs[cluster_.traffic[0]].delay = cluster_.jobs[cluster_.traffic[1]].delay = 2s;
+  calm_down();
+  // Counted from a regular snapshot, these fall after it, after its extra, and in the next round.
+  for (const int step : {0, 1, 6, 12}) {
+    const SnapshotId before = cluster_.newest()->id();
+    ASSERT_TRUE(comes_within(20s, [&] { return cluster_.newest()->id() != before; }));
+    world_.run_for(step * 1s);
+    const Instant start = world_.now();
+    set_override(5 + step, 1h);
+    ASSERT_TRUE(comes_within(1min, [&] { return has_speed(5 + step); }));
+    // The slow owners need two jobs.
+    EXPECT_LE(to_ms(world_.now() - start), to_ms(kCommitted + 4s)) << step;
+    world_.run_for(50s);
+  }
+}
+
 TEST_P(Rest, ALostLeaderIsReplacedAtOnceAndTheNextDoesNotRestYet) {
   const uint64_t term = cluster_.newest()->manifest.term();
   cluster_.publisher().kill();

@@ -56,7 +56,7 @@ bool Candidate::examine_self(const pb::Report& report, size_t ingest_nodes) {
   fit_since_ = is_fit ? std::optional{fit_since_.value_or(now)} : std::nullopt;
 
   stored_term_ = report.stored_term();
-  rest_ = std::chrono::milliseconds{report.rest_ms()};
+  is_resting_ = report.is_resting();
   if (std::exchange(snapshot_, report.snapshot()) != report.snapshot()) {
     progressed_ = now;
     leaders_tried_ = 0;
@@ -88,6 +88,7 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   response.set_leader(options_.self.url());
   response.set_leader_level(options_.level);
   response.set_leader_is_fit(fit_since_.has_value());
+  response.set_leader_is_resting(is_resting_);
   const ClusterView& view = controller_->view();
   // A node that has just come back would take a view without it as an order to drop its regions.
   if (view.term() == term_ && view.find(heartbeat.node().name()) != nullptr) {
@@ -144,9 +145,11 @@ std::string_view Candidate::reason_to_take_over(Instant now) const {
     return "the last one cannot publish";
   }
   const Duration patience =
-      timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff) +
-      (leaders_tried_ == 0 ? rest_ : 0s);
-  return now - std::max(*fit_since_, progressed_) > patience ? "the last one commits no snapshots" : "";
+      timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff);
+  const Duration idle = now - std::max(*fit_since_, progressed_);
+  // A rest counts as progress only while it lasts, so a leader that is stuck has no more time for being allowed one.
+  const bool has_rested = allegiance_.rested_at >= now - patience && idle <= timers::kRestedLeaderPatience;
+  return idle > patience && !has_rested ? "the last one commits no snapshots" : "";
 }
 
 // The line goes by URL, whatever order the nodes were listed in. It starts after the leader, so each node gets a try.

@@ -18,6 +18,8 @@ struct Allegiance {
   bool is_fit = false;
   // When it was last fit, or else first heard from.
   Instant fit_at;
+  // When it last said that it was resting.
+  Instant rested_at = Instant::min();
 };
 
 // An ingest node's part in electing the leader. A node is *fit* if it could publish snapshots: it has no problem, is
@@ -66,6 +68,7 @@ class Candidate {
   size_t ingest_nodes_;
   bool hears_majority_ = false;
   std::optional<Instant> fit_since_;
+  bool is_resting_ = false;
   // The highest term in the store, and since when that has been above this node's own.
   uint64_t stored_term_ = 0;
   Instant outranked_since_;
@@ -75,8 +78,6 @@ class Candidate {
   uint64_t followed_term_ = 0;
   Instant progressed_;
   int leaders_tried_ = 0;
-  // What that snapshot allows its leader, beyond the period.
-  Duration rest_{0};
 
   net::Scope scope_;
 };

@@ -84,9 +84,10 @@ void Controller::plan(Instant now) {
   follow_service();
   maps_.plan(living_, in_service_, !hears_majority_, now);
   if (const Placement* served = maps_.find(maps_.served())) {
-    const Duration wanted = std::min(period_for(staging_load(*served, living_)), options_.longest_period);
+    const Duration wanted =
+        options_.calm_period.value_or(std::min(period_for(staging_load(*served, living_)), timers::kMaxSnapshotPeriod));
     if (std::exchange(calm_period_, wanted) != wanted && wanted > options_.snapshot_period)
-      spdlog::info("staging is dear here, so while all is calm, snapshots come every {} s", to_seconds(wanted));
+      spdlog::info("while all is calm, snapshots come every {} s", to_seconds(wanted));
   }
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }

@@ -108,7 +108,7 @@ void Publisher::add_to(cluster::pb::Report& report) const {
     for (const Freshness& region : newest->freshness)
       complete = std::min(complete, region.complete_as_of.value_or(now));
     report.set_behind_ms(to_ms(now - complete));
-    report.set_rest_ms(newest->manifest.rest_ms());
+    report.set_is_resting(rested_at_.load() > now - timers::kHeartbeatPeriod);
     report.set_cluster_level(level_of(newest->manifest));
   }
   const std::lock_guard lock{verdicts_mutex_};
@@ -159,8 +159,10 @@ bool Publisher::is_round_due(const cluster::Mandate& mandate) {
     return true;
   }
   const std::set<std::string> drained{newest->manifest.drained().begin(), newest->manifest.drained().end()};
-  return now >= next_round_ + pace_.rest() || closures_.may_have_news() ||
-         cluster::with_drains(drained, mandate.drains) != drained;
+  const bool is_due = now >= next_round_ + pace_.rest() || closures_.may_have_news() ||
+                      cluster::with_drains(drained, mandate.drains) != drained;
+  if (!is_due) rested_at_ = now;
+  return is_due;
 }
 
 // Owners that are only slow would be slower still with no rest. Their seals need not wait for its end, as an extra
@@ -212,10 +214,11 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   const SnapshotId id = draw_id(*basis, *accepted, named.foreign, unix_ms, *own_place);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
-  pace_.begin_round(manifest, scope_.now());
+  if (kind == Kind::kRegular) pace_.begin_round(manifest, scope_.now());
   note_provenance(accepted->era, unix_ms, manifest);
   if (level_of(manifest) >= kClusterTimeLevel)
     extend_timeline(time->moment, time->resumed, calendar_.senders_lead_ms(time->moment), *manifest.mutable_timeline());
+  const pb::Manifest without_news = kind == Kind::kExtra ? manifest : pb::Manifest{};
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (level_of(manifest) < kClusterTimeLevel)
@@ -224,6 +227,9 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   if (!orders_->are_for(manifest.map()) || !switcher_.may_put_off(round.basis, manifest)) {
     co_return error(Code::kAborted, "the map is being switched");
   }
+  // Once this snapshot lists an order, no look finds it to be news. Yet only a regular round has it sealed.
+  if (!says_the_same(without_news, manifest)) pace_.note_news();
+  manifest.set_rest_ms(to_ms(pace_.rest()));
   co_return co_await commit_seals(round, manifest);
 }
 

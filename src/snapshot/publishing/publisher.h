@@ -110,6 +110,8 @@ class Publisher {
   RefusalWatch refused_tickets_;
 
   std::atomic<uint64_t> stored_term_{0};
+  // When it last let a round wait for the sake of a rest.
+  std::atomic<Instant> rested_at_{Instant::min()};
   mutable std::mutex verdicts_mutex_;
   std::vector<cluster::pb::SlowOwner> verdicts_;
   std::string week_awaited_;

@@ -184,7 +184,8 @@ def marked_batches(judge):
                 f"it waited {waited:.0f} s",
             )
             if judge.state(push.t0, push.t1 + waited).calm:
-                judge.timely("N8", last_no - push.t1 <= 12, push, f"it waited {waited:.1f} s")
+                limit = 12 + (judge.record.run.rest or 0)
+                judge.timely("N8", last_no - push.t1 <= limit, push, f"it waited {waited:.1f} s")
         served = next((x for x in receipts if x.covered and not x.not_in_service), None)
         for x in receipts:
             if served and x.t0 > served.t1:
