@@ -185,7 +185,7 @@ With 350,000 drivers, both builds ran at once on a core each, and changed cores 
 | Oldest answer, s | 62; 65; 45 | 50; 40; 38 |
 | Until every region had a follower again, s | 155; 105; 120 | 95; 75; 70 |
 
-Matching the backlog itself takes 45 to 60 s of that core in both, so what has gone is the relapse after it. With 500,000 drivers, one run before the fourth change still had ages of 17 to 36 s after two minutes. The final build was not given that burst.
+The build from before all these rules had not recovered after 140 s, in one run. Matching the backlog itself takes 45 to 60 s of that core in both, so what has gone is the relapse after it. With 500,000 drivers, one run before the fourth change still had ages of 17 to 36 s after two minutes. The final build was not given that burst.
 
 Turning 1 MiB into columns took 0.6 to 1.0 ms and now takes 0.3 to 0.5, but 0.7 for rows of 12 bytes. Turning it back took 0.9 to 2.0 ms, and now takes 0.35 to 0.8. Each is the range of three runs in turn, for ten widths.
 

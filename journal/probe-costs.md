@@ -278,6 +278,9 @@ These ran at the same time, once, on one region of 3 M segments with 400,000 dri
 
 So **all faults are worth 5% of the CPU, and cost 27% more memory to avoid.** Memory is what a continent's nodes lack, so the allocator stays. The last row is the best bargain, but a program cannot set it for itself.
 
+A later run of that region, with 300,000 drivers, showed when they come: about 2,000 a second in most 5 s, 17,000 in one, and 41,000 as a half hour ended and the week was fitted, which also took 2.8 CPU seconds.
+Nodes that were starting or copying had 20,000 to 50,000. So a count from a run's first minute, or across a half hour, says little about calm. Nothing was changed.
+
 ### When every driver jumps
 
 A fleet that restarted with the same ids put 8 M drivers somewhere else. For each, two fixes in a row were searched for as widely as the matcher ever does, twice each, and in vain. [The owners fell minutes behind](followers.md#moves-and-a-node-that-is-behind).
