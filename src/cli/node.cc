@@ -190,7 +190,7 @@ int run(const Options& options) {
     settings.server.security.allowed_hosts.push_back(value_or_fail(net::Address::parse(advertised)).host);
   settings.server.credentials = options.security.credentials();
   settings.ingest.previous_secret = options.security.previous_secret();
-  query::derive_hint_key(settings.server.security.secret);
+  if (settings.role == cluster::pb::QUERY) query::derive_hint_key(settings.server.security.secret);
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();
   StopSignals stop;

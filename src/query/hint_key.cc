@@ -3,7 +3,6 @@
 #include <sodium.h>
 
 #include <array>
-#include <string>
 
 #include "base/error.h"
 
@@ -11,6 +10,13 @@ namespace kestrel::query {
 namespace {
 
 using HintKey = std::array<unsigned char, crypto_shorthash_KEYBYTES>;
+
+// Any caller can test a guess of the secret against a seal, on a machine of its own, and a secret need not be random.
+// So a guess must take both time and memory. The salt is fixed, as a node starts before it knows its cluster's id.
+constexpr std::string_view kHintSalt = "kestrel hint key";
+constexpr size_t kHintKeyPasses = 2;
+constexpr size_t kHintKeyBytes = 64 << 20;
+static_assert(kHintSalt.size() == crypto_pwhash_argon2id_SALTBYTES);
 
 HintKey& hint_key() {
   static HintKey key = [] {
@@ -27,9 +33,9 @@ HintKey& hint_key() {
 void derive_hint_key(std::string_view secret) {
   if (secret.empty()) return;
   HintKey& key = hint_key();
-  const std::string text = "kestrel hints " + std::string{secret};
-  crypto_generichash(key.data(), key.size(), reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr,
-                     0);
+  KESTREL_CHECK(crypto_pwhash_argon2id(key.data(), key.size(), secret.data(), secret.size(),
+                                       reinterpret_cast<const unsigned char*>(kHintSalt.data()), kHintKeyPasses,
+                                       kHintKeyBytes, crypto_pwhash_argon2id_ALG_ARGON2ID13) == 0);
 }
 
 uint64_t hash_with_hint_key(std::string_view bytes) {

@@ -7,7 +7,7 @@
 namespace kestrel::query {
 
 // Makes the key from the cluster's secret, so that its nodes trust each other's hints. Call it before any thread places
-// points. Until then the key is random.
+// points. Until then the key is random. It takes 64 MB for about a tenth of a second.
 void derive_hint_key(std::string_view secret);
 
 // A map::Seal.
