@@ -138,7 +138,7 @@ class Trial {
       if (costs.regions[id] == nullptr || random_.chance(0.1)) continue;
       const auto& layout = costs.regions[id]->shared_layout();
       const std::span own{weights.data() + layout->segments().first.value, layout->segments().size()};
-      layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments, random_.chance(0.9));
+      layouts[id.value] = std::make_shared<LabelLayout>(layout, block_segments, random_.chance(0.7));
       earlier.labels[id] = make_labels(layouts[id.value], earlier.regions[id] = customize(layout, own));
     }
     fill_slots(earlier);
@@ -183,12 +183,13 @@ class Trial {
     LabelFan fan{arena};
     FanLengths lengths{fan};
     for (size_t j = 0; j < targets_.size(); ++j) {
+      // The second time, hops that were walked have the lengths that were kept.
       check_matrix(costs, 0, sources.size(), j, 1, true);
       Matrix matrix{std::vector<uint32_t>(sources.size(), kNoPath), std::vector<uint64_t>(sources.size())};
       lengths.run(costs, sources, {targets_[j]}, matrix);
       for (size_t i = 0; i < sources.size(); ++i) {
         if (matrix.lengths_cm[i] == PathTree::kUntold) continue;
-        ++lengths_by_labels_;
+        lengths_by_labels_ += has_lengths(*fan.labels) ? 1 : 0;
         ASSERT_EQ(matrix.lengths_cm[i], route(i, j).value().length_cm) << "source " << i << ", target " << j;
       }
     }
@@ -370,11 +371,18 @@ TEST_P(EveryWidth, MatchingCallsWithRareTiesHaveTheLengthsOfTheirRoutes) {
     Weights weights = test::free_flow_weights(map);
     for (map::Weight& weight : weights) weight.bits = 1000 * (1 + random.below(30));
     const Costs cells = test::all_costs(map, weights, 16);
-    Costs labelled = cells;
-    for (const auto& region : cells.regions)
+    Costs labelled = cells, without_lengths = cells;
+    for (const auto& region : cells.regions) {
       labelled.labels.add(make_labels(std::make_shared<LabelLayout>(region->shared_layout(), 256), region));
+      without_lengths.labels.add(
+          make_labels(std::make_shared<LabelLayout>(region->shared_layout(), 256, false), region));
+    }
 
     Search search;
+    Arena arena;
+    LabelFan fan{arena};
+    FanLengths walker{fan};
+    size_t walked = 0;
     Positions points(51);
     std::vector<End> ends(points.size());
     for (int call = 0; call < 60; ++call) {
@@ -385,7 +393,16 @@ TEST_P(EveryWidth, MatchingCallsWithRareTiesHaveTheLengthsOfTheirRoutes) {
       const Matrix matrix = search.matrix(labelled, std::span{ends}.first(50), std::span{ends}.last(1), true);
       for (size_t i = 0; i < matrix.lengths_cm.size(); ++i)
         ASSERT_EQ(matrix.lengths_cm[i], search.route(cells, ends[i], ends.back()).value().length_cm) << "call " << call;
+
+      Matrix by_walking = matrix;
+      walker.run(without_lengths, std::span{ends}.first(50), ends.back(), by_walking);
+      for (size_t i = 0; i < matrix.lengths_cm.size(); ++i) {
+        if (by_walking.lengths_cm[i] == PathTree::kUntold) continue;
+        ++walked;
+        ASSERT_EQ(by_walking.lengths_cm[i], matrix.lengths_cm[i]) << "call " << call;
+      }
     }
+    EXPECT_GT(walked, 60 * 50 / 3) << "labels with no lengths must still spare the tree of paths";
   });
 }
 

@@ -26,13 +26,94 @@ HWY_INLINE Vector labels_at(const uint8_t* first, Vector offsets) {
   return hn::And(words, hn::Set(kTag, kFar));
 }
 
+// The lengths of the parts of paths that lie within blocks, where those are stored. The parts are added, then all are
+// measured together, and then each has a length.
+class StoredParts {
+ public:
+  // To a leaf's exit, and from there to its block's.
+  using ToExit = std::array<const uint8_t*, 2>;
+  using Through = const uint8_t*;
+
+  StoredParts(const map::Map& map, LabelFan& fan) : map_(map), fan_(fan), labels_(*fan.labels), last_block_(map, fan) {
+    expect_lengths();
+  }
+
+  // Calls use(ToExit) for each fastest way from a foot to that exit of its block.
+  HWY_INLINE void for_each_way(const Group& group, const Foot& foot, uint32_t exit, const auto& use) const {
+    const BlockLeaf& leaf = *foot.leaf;
+    const Departure from{labels_, leaf, foot.position};
+    const Columns table = labels_.table(leaf);
+    const auto sums_from = [&](uint32_t first) HWY_ATTR {
+      const Vector columns = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
+      return hn::LoadU(kTag, from.row + first) +
+             labels_at(table.first + kLabelBytes * exit, columns * hn::Set(kTag, table.bytes()));
+    };
+    for_each_equal(leaf.exits, foot.times[exit] - from.to_head, sums_from, [&](uint32_t k) HWY_ATTR {
+      const BlockLengths lengths = labels_.lengths(*group.block);
+      const LeafLengths& places = labels_.lengths_of(leaf);
+      const uint32_t vertex = foot.position.segment.value - leaf.first_segment.value;
+      const ToExit way{lengths.from_vertex(places, vertex, k), lengths.from_gate(places.first_gate + k, exit)};
+      for (const uint8_t* const length : way) prefetch(length);
+      use(way);
+    });
+  }
+  Through add_hop(const Hop& hop) const {
+    const uint8_t* const length = labels_.lengths(*hop.block).from_gate(hop.entry, hop.exit);
+    prefetch(length);
+    return length;
+  }
+  // Of the target's block. Returns what length_from_entry() takes.
+  uint32_t add_entry(uint32_t place) {
+    has_entries_ = true;
+    return last_block_.add_entry(place);
+  }
+  // After the entries.
+  void add_feet(std::span<const uint32_t> times) {
+    if (has_entries_) last_block_.expect_entries();
+    last_block_.add_feet(times);
+  }
+  void expect_block(const Block& block) const { prefetch(&labels_.inside_of(block)); }
+  void work_meanwhile() { last_block_.walk(kGatesMeanwhile); }
+
+  // Takes in the lengths of the paths that stay in the target's block.
+  void measure(std::span<uint64_t> lengths_cm) {
+    last_block_.walk();
+    last_block_.measure_feet(lengths_cm);
+  }
+  static uint64_t length_of(const ToExit& way) { return add_lengths(length_at(way[0]), length_at(way[1])); }
+  static uint64_t length_of(Through hop) { return length_at(hop); }
+  uint64_t length_from_entry(uint32_t entry) { return last_block_.length_of(entry); }
+
+ private:
+  // The last block's gates that are walked while the trails wait for their lines.
+  static constexpr size_t kGatesMeanwhile = 4;
+
+  void expect_lengths() const {
+    for (const Group& group : fan_.groups) {
+      const LeafLengths* const leaves = labels_.lengths(*group.block).leaves();
+      const BlockLeaf* const first = labels_.blocks().leaves + labels_.inside_of(*group.block).leaves.first;
+      for (const Foot& foot : group.feet) prefetch(leaves + (foot.leaf - first));
+    }
+    for (const Group& group : fan_.groups) {
+      for (const Foot& foot : group.feet) prefetch(&map_.segment(foot.position.segment).length_cm);
+    }
+  }
+
+  const map::Map& map_;
+  LabelFan& fan_;
+  const RegionLabels& labels_;
+  LastBlock last_block_;
+  bool has_entries_ = false;
+};
+
+// `Parts` is StoredParts or WalkedParts.
+template <typename Parts>
 class FanMeter {
  public:
-  FanMeter(const map::Map& map, LabelFan& fan)
-      : map_(map), fan_(fan), labels_(*fan.labels), target_(fan.targets[0]), last_block_(map, fan) {}
+  FanMeter(const map::Map& map, LabelFan& fan, Parts& parts)
+      : map_(map), fan_(fan), labels_(*fan.labels), target_(fan.targets[0]), parts_(parts) {}
 
   [[gnu::flatten]] void measure(std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
-    expect_lengths();
     for (const Group& group : fan_.groups) {
       const size_t first_trail = to_hubs_.size();
       for (const Foot& foot : group.feet) {
@@ -42,19 +123,16 @@ class FanMeter {
                      [&](uint32_t exit) HWY_ATTR { start(group, foot, exit, first_trail); });
       }
     }
-    if (!from_hubs_.empty()) last_block_.expect_entries();
-    last_block_.add_feet(times);
+    parts_.add_feet(times);
     follow_trails();
-    last_block_.walk();
+    parts_.measure(lengths_cm);
 
-    for (const auto& [trail, length] : hops_) trail->length_cm = add_lengths(trail->length_cm, length_at(length));
+    for (const auto& [trail, hop] : hops_) trail->length_cm = add_lengths(trail->length_cm, parts_.length_of(hop));
     for (Trail& trail : from_hubs_)
-      finish(trail, [this](uint32_t entry) HWY_ATTR { return last_block_.length_of(entry); });
+      finish(trail, [this](uint32_t entry) HWY_ATTR { return parts_.length_from_entry(entry); });
     for (Trail& trail : to_hubs_) finish(trail, [this](uint32_t onwards) { return from_hubs_[onwards].length_cm; });
-    last_block_.measure_feet(lengths_cm);
-    for (const auto& [foot, lengths, trail] : starts_) {
-      const uint64_t in_block_cm = add_lengths(length_at(lengths[0]), length_at(lengths[1]));
-      const uint64_t from_head_cm = add_lengths(in_block_cm, to_hubs_[trail].length_cm);
+    for (const auto& [foot, way, trail] : starts_) {
+      const uint64_t from_head_cm = add_lengths(parts_.length_of(way), to_hubs_[trail].length_cm);
       PathTree::agree(lengths_cm[foot->source], add_lengths(length_to_head(map_, foot->position), from_head_cm));
     }
   }
@@ -75,47 +153,16 @@ class FanMeter {
   };
   struct Start {
     const Foot* foot = nullptr;
-    // To its leaf's exit, and from there to its block's.
-    std::array<const uint8_t*, 2> lengths{};
+    Parts::ToExit way{};
     uint32_t trail = 0;
   };
-
-  // The last block's gates that are walked while the trails wait for their lines.
-  static constexpr size_t kGatesMeanwhile = 4;
-
-  void expect_lengths() const {
-    for (const Group& group : fan_.groups) {
-      const LeafLengths* const leaves = labels_.lengths(*group.block).leaves();
-      const BlockLeaf* const first = labels_.blocks().leaves + labels_.inside_of(*group.block).leaves.first;
-      for (const Foot& foot : group.feet) prefetch(leaves + (foot.leaf - first));
-    }
-    for (const Group& group : fan_.groups) {
-      for (const Foot& foot : group.feet) prefetch(&map_.segment(foot.position.segment).length_cm);
-    }
-  }
 
   // For a fastest path that leaves the foot's block by that exit. The group's trails start at `first_trail`.
   HWY_INLINE void start(const Group& group, const Foot& foot, uint32_t exit, size_t first_trail) {
     uint32_t trail = to_hubs_.size();
     for (size_t i = first_trail; i < to_hubs_.size(); ++i) trail = to_hubs_[i].key == exit ? i : trail;
     if (trail == to_hubs_.size()) add_trail_to_hub(group, exit);
-
-    const BlockLeaf& leaf = *foot.leaf;
-    const Departure from{labels_, leaf, foot.position};
-    const Columns table = labels_.table(leaf);
-    const auto sums_from = [&](uint32_t first) HWY_ATTR {
-      const Vector columns = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
-      return hn::LoadU(kTag, from.row + first) +
-             labels_at(table.first + kLabelBytes * exit, columns * hn::Set(kTag, table.bytes()));
-    };
-    for_each_equal(leaf.exits, foot.times[exit] - from.to_head, sums_from, [&](uint32_t k) HWY_ATTR {
-      const BlockLengths lengths = labels_.lengths(*group.block);
-      const LeafLengths& places = labels_.lengths_of(leaf);
-      const uint32_t vertex = foot.position.segment.value - leaf.first_segment.value;
-      starts_.push_back(
-          {&foot, {lengths.from_vertex(places, vertex, k), lengths.from_gate(places.first_gate + k, exit)}, trail});
-      for (const uint8_t* const length : starts_.back().lengths) prefetch(length);
-    });
+    parts_.for_each_way(group, foot, exit, [&](const auto& way) HWY_ATTR { starts_.push_back({&foot, way, trail}); });
   }
 
   HWY_INLINE void add_trail_to_hub(const Group& group, uint32_t exit) {
@@ -153,7 +200,7 @@ class FanMeter {
     for (size_t i = 0; i < from_hubs_.size(); ++i) trail = from_hubs_[i].key == hub ? i : trail;
     if (trail < from_hubs_.size()) return trail;
     Trail& added = from_hubs_.emplace_back(hub, labels_, kEntries, target_, hub, time);
-    if (!added.walker.is_lost()) added.onwards = last_block_.add_entry(added.walker.place());
+    if (!added.walker.is_lost()) added.onwards = parts_.add_entry(added.walker.place());
     return trail;
   }
 
@@ -168,20 +215,19 @@ class FanMeter {
     for (Trail& trail : from_hubs_) keep_unless_done(trail);
     while (!unfinished.empty()) {
       for (Trail* trail : unfinished) trail->walker.find_next_block();
-      last_block_.walk(kGatesMeanwhile);
+      parts_.work_meanwhile();
       for (Trail* trail : unfinished) {
         trail->walker.enter_next_block();
-        prefetch(&labels_.inside_of(trail->walker.block()));
+        parts_.expect_block(trail->walker.block());
       }
-      last_block_.walk(kGatesMeanwhile);
+      parts_.work_meanwhile();
       for (const Trail* trail : unfinished) trail->walker.load_column();
-      last_block_.walk(kGatesMeanwhile);
+      parts_.work_meanwhile();
       for (Trail* trail : std::exchange(unfinished, unfinished.first(0))) {
-        if (const std::optional<Hop> hop = trail->walker.cross_block())
-          prefetch(hops_.emplace_back(trail, labels_.lengths(*hop->block).from_gate(hop->entry, hop->exit)).second);
+        if (const std::optional<Hop> hop = trail->walker.cross_block()) hops_.emplace_back(trail, parts_.add_hop(*hop));
         keep_unless_done(*trail);
       }
-      last_block_.walk(kGatesMeanwhile);
+      parts_.work_meanwhile();
     }
   }
 
@@ -194,12 +240,11 @@ class FanMeter {
   LabelFan& fan_;
   const RegionLabels& labels_;
   const BlockEnd& target_;
-  LastBlock last_block_;
+  Parts& parts_;
   List<Start, 64> starts_;
   List<Trail, 64> to_hubs_;
   List<Trail, 32> from_hubs_;
-  // Each with where its length is.
-  List<std::pair<Trail*, const uint8_t*>, 128> hops_;
+  List<std::pair<Trail*, typename Parts::Through>, 128> hops_;
 };
 
 }  // namespace
@@ -208,7 +253,14 @@ class FanMeter {
 void measure_fan(const map::Map& map, LabelFan& fan, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm) {
   prefetch(&fan.labels->inside_of(*fan.targets[0].block));
   for (const Group& group : fan.groups) prefetch(&fan.labels->inside_of(*group.block));
-  FanMeter{map, fan}.measure(times, lengths_cm);
+  StoredParts parts{map, fan};
+  FanMeter{map, fan, parts}.measure(times, lengths_cm);
+}
+
+// Likewise where the region has no lengths.
+void walk_fan(const map::Map& map, LabelFan& fan, WalkedParts& parts, std::span<const uint32_t> times,
+              std::span<uint64_t> lengths_cm) {
+  FanMeter{map, fan, parts}.measure(times, lengths_cm);
 }
 
 }  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
@@ -220,13 +272,15 @@ namespace kernels {
 
 HWY_EXPORT(measure_fan);
 static void measure_fan(auto&&... arguments) { KESTREL_DISPATCH(measure_fan)(arguments...); }
+HWY_EXPORT(walk_fan);
+static void walk_fan(auto&&... arguments) { KESTREL_DISPATCH(walk_fan)(arguments...); }
 
 }  // namespace kernels
 
 void FanLengths::run(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
   std::ranges::fill(matrix.lengths_cm, PathTree::kUntold);
   const RegionLabels* const labels = labels_at(costs, target);
-  if (labels == nullptr || !has_lengths(*labels)) return;
+  if (labels == nullptr) return;
   const auto block_of = [labels](map::Position at) { return labels->blocks().leaf_of(at.segment).block; };
   positions_.assign(target.positions.begin(), target.positions.end());
   for (std::span left{positions_}; !left.empty();) {
@@ -236,7 +290,12 @@ void FanLengths::run(const Costs& costs, std::span<const End> sources, const End
     times_.resize(sources.size());
     lengths_cm_.assign(sources.size(), PathTree::kUntold);
     fan_.run(costs, sources, {left.first(left.size() - others.size())}, times_);
-    if (fan_.targets.size() == 1) kernels::measure_fan(costs.map(), fan_, times_, lengths_cm_);
+    if (fan_.targets.size() == 1 && has_lengths(*labels)) {
+      kernels::measure_fan(costs.map(), fan_, times_, lengths_cm_);
+    } else if (fan_.targets.size() == 1) {
+      walked_.reset(costs, matrix.regions);
+      kernels::walk_fan(costs.map(), fan_, walked_, times_, lengths_cm_);
+    }
     for (size_t i = 0; i < sources.size(); ++i) {
       uint32_t& time = matrix.times_ms[i];
       // A time that labels cannot tell might be the least.

@@ -2,13 +2,14 @@
 //
 // A path leaves its source's block, hops from block to block on the way to its hub and from it, and enters the target's
 // block. The labels tell where, and the blocks' lengths how far it is. last_block.h measures the rest.
+// In a region with no lengths, the parts within blocks are walked.
 //
 // No rule for ties is needed: a source gets no length unless all its fastest paths are known to have the same.
 #pragma once
 
 #include <vector>
 
-#include "overlay/labels/label_fan.h"
+#include "overlay/labels/walked_parts.h"
 #include "overlay/search/odometer.h"
 #include "overlay/search/path_tree.h"
 
@@ -30,6 +31,7 @@ class FanLengths {
 
  private:
   LabelFan& fan_;
+  WalkedParts walked_{fan_};
   std::vector<map::Position> positions_;
   // For one block of the target.
   std::vector<uint32_t> times_;

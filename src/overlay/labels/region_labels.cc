@@ -52,6 +52,10 @@ void RegionLabels::keep_lines_of(const RegionLabels& other, uint32_t block) cons
     const uint32_t at = std::atomic_ref{slots[i]}.load(std::memory_order_acquire);
     if (at == 0) [[likely]]
       continue;
+    if (at >= kLengthOnly) {
+      slots_of(own)[i] = at;
+      continue;
+    }
     const auto* const line = reinterpret_cast<const HopLine*>(other.lines_ + at);
     keep_line({.block = &own, .entry = i / exits, .exit = i % exits}, *line, line->part());
   }

@@ -93,15 +93,28 @@ class RegionLabels {
   // Null unless it has been kept.
   const HopLine* find_line(const Hop& hop) const {
     const uint32_t at = std::atomic_ref{slot_of(hop)}.load(std::memory_order_acquire);
-    return at == 0 ? nullptr : reinterpret_cast<const HopLine*>(lines_ + at);
+    return at == 0 || at >= kLengthOnly ? nullptr : reinterpret_cast<const HopLine*>(lines_ + at);
+  }
+  // Nothing unless it or the hop's line has been kept.
+  std::optional<uint32_t> find_length_cm(const Hop& hop) const {
+    const uint32_t slot = std::atomic_ref{slot_of(hop)}.load(std::memory_order_acquire);
+    if (slot == 0) return std::nullopt;
+    return slot >= kLengthOnly ? slot - kLengthOnly : reinterpret_cast<const HopLine*>(lines_ + slot)->length_cm;
   }
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
   // Does nothing once the memory for lines is used up, or for a huge line.
   void keep_line(const Hop& hop, const HopLine& lengths, const map::LinePart& part) const;
+  void keep_length(const Hop& hop, uint64_t length_cm) const {
+    uint32_t empty = 0;
+    if (length_cm < kLengthOnly) std::atomic_ref{slot_of(hop)}.compare_exchange_strong(empty, kLengthOnly + length_cm);
+  }
   // From labels of the same layout, in which that block has the same weights.
   void keep_lines_of(const RegionLabels& other, uint32_t block) const;
 
  private:
+  // A slot holds where its line starts, or this plus the hop's length.
+  static constexpr uint32_t kLengthOnly = 1U << 31;
+
   uint32_t* slots_of(const Block& block) const { return reinterpret_cast<uint32_t*>(bytes_ + block.slots()); }
   uint32_t& slot_of(const Hop& hop) const {
     return slots_of(*hop.block)[hop.entry * hop.block->boundary[kExits] + hop.exit];

@@ -30,6 +30,31 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
   descend(costs, limit, times);
 }
 
+void FanSearch::descend_within(const Step& target, std::span<Foot> feet) {
+  by_ = kExits;
+  limit_ = kNoLimit;
+  leaves_.clear();
+  std::ranges::sort(feet, {}, [](const Foot& foot) { return foot.position.segment; });
+  root_ = {
+      .cell = target.cell, .feet = feet, .step = &target, .times = take_times(target.cell->boundary[kExits], arena_)};
+  next_level_.assign(feet.empty() ? 0 : 1, &root_);
+  for (size_t next = 0; next < next_level_.size();) {
+    Visit& visit = *next_level_[next++];
+    if (visit.cell->kind == Cell::kLeaf) {
+      leaves_.push_back(&visit);
+      continue;
+    }
+    plan_children(visit, [&](Side side) {
+      add_child(visit, side);
+      Visit& child = *visit.children[side];
+      child.times = hand_down(visit, side, kNoLimit);
+      if (!child.cell->is_large) return;
+      const std::span all{child.times, child.cell->boundary[kExits]};
+      child.picked = kernels::pick_rows(arena_.take<uint32_t>(all.size() + kLineWords), all, kNoLimit);
+    });
+  }
+}
+
 // Each step is taken for a whole level of cells, and asks for what the next one reads, so that cache misses overlap.
 void FanSearch::descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times) {
   for (level_.assign(1, &root_); !level_.empty(); level_.swap(next_level_)) {
@@ -69,7 +94,7 @@ std::span<FanSearch::Foot> FanSearch::list_feet(const Costs& costs) {
 void FanSearch::plan(const Costs& costs, Visit& visit) {
   if (visit.cell->kind == Cell::kInner) {
     find_nearest(visit);
-    return plan_children(visit);
+    return plan_children(visit, [&](Side side) { open_child(visit, side); });
   }
   if (visit.cell->kind == Cell::kRegion) return plan_region(costs, visit);
   leaves_.push_back(&visit);
@@ -86,13 +111,13 @@ void FanSearch::plan_region(const Costs& costs, Visit& visit) {
                             arena_.make<Visit>(root_of(*costs.regions[visit.cell->region]), positions, step, &visit));
 }
 
-void FanSearch::plan_children(Visit& visit) {
+void FanSearch::plan_children(Visit& visit, const auto& open) {
   const size_t left = std::ranges::count_if(
       visit.feet, [split = visit.cell->child_split](const Foot& foot) { return foot.position.segment < split; });
   for (const Side side : kSides) {
     const std::span<Foot> feet = side == kLeft ? visit.feet.first(left) : visit.feet.subspan(left);
     if (feet.empty()) continue;
-    open_child(visit, side);
+    open(side);
     visit.children[side]->feet = feet;
     next_level_.push_back(visit.children[side]);
   }
@@ -100,9 +125,7 @@ void FanSearch::plan_children(Visit& visit) {
 
 void FanSearch::open_child(Visit& visit, Side side) {
   if (visit.children[side] != nullptr) return;
-  const CellCosts child = child_of(visit.cell, side);
-  prefetch(child.cell);
-  visit.children[side] = arena_.make<Visit>(child, std::span<Foot>{}, child_step(visit.step, side), &visit);
+  add_child(visit, side);
   if (visit.cell->is_large) {
     prefetch_places(*visit.cell.cell, by_, side);
     const kernels::Costs rows = visit.cell.with_boundary(by_, side);
@@ -110,6 +133,12 @@ void FanSearch::open_child(Visit& visit, Side side) {
   } else {
     prefetch_step(visit.cell, by_, side);
   }
+}
+
+void FanSearch::add_child(Visit& visit, Side side) {
+  const CellCosts child = child_of(visit.cell, side);
+  prefetch(child.cell);
+  visit.children[side] = arena_.make<Visit>(child, std::span<Foot>{}, child_step(visit.step, side), &visit);
 }
 
 FanSearch::Visit* FanSearch::reach_child(const Costs& costs, Visit& visit, Side side) {

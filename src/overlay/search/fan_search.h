@@ -44,9 +44,14 @@ class FanSearch {
   void run(const Costs& costs, const End& one, Boundary by, std::span<const End> many, uint32_t limit,
            std::span<uint32_t> times);
 
+  // For a PathTree: descends to some feet from a target that has climbed, by the paths that stay in the cell of its
+  // last step.
+  void descend_within(const Step& target, std::span<Foot> feet);
+
   // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
 
+  Visit& root() { return root_; }
   // After run(): the leaves that hold feet.
   std::span<Visit* const> leaves() const { return leaves_; }
   // These extend the descent into a child of an inner cell. The first starts loading what the second reads. For a
@@ -59,7 +64,8 @@ class FanSearch {
   void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);
-  void plan_children(Visit& visit);
+  void plan_children(Visit& visit, const auto& open);
+  void add_child(Visit& visit, Side side);
   bool has_margins(const Visit& visit) const;
   void find_nearest(Visit& visit) const;
   void pick_places(Visit& visit, uint32_t limit);

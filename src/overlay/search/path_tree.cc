@@ -29,13 +29,14 @@ void prefetch_turns(CellCosts leaf, uint32_t vertex) {
 }  // namespace
 
 void PathTree::measure(const Costs& costs, std::span<const uint32_t> times, uint32_t limit,
-                       std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions) {
+                       std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions, std::span<Entry> entries) {
   costs_ = &costs;
   map_ = &costs.map();
   regions_ = &regions;
   nodes_.clear();
   ties_.clear();
   starts_.clear();
+  for (const Entry& entry : entries) enter(fan_.root(), entry);
   for (const Visit* leaf : fan_.leaves()) {
     for (const FanSearch::Foot& foot : leaf->feet)
       prefetch(&leaf->cell->forks[leaf->cell->segments.index_of(foot.position.segment)]);
@@ -53,6 +54,19 @@ void PathTree::measure(const Costs& costs, std::span<const uint32_t> times, uint
     if (length != kUntold) length -= map::part_cm(map_->segment(foot->position.segment), foot->position.offset);
     agree(lengths_cm[foot->end], length);
   }
+  for (uint32_t node = 0; node < entries.size(); ++node) entries[node].length_cm = length_of(node);
+}
+
+void PathTree::enter(Visit& cell, const Entry& entry) {
+  Walker walker{&cell, entry.place, static_cast<uint32_t>(nodes_.size()), cell.step->boundary[entry.place]};
+  nodes_.emplace_back();
+  if (cell.cell->kind == Cell::kLeaf) {
+    walker.vertex += cell.cell->segments.size();
+    return entering_.push_back(walker);
+  }
+  walker.vertex += cell.cell->cut_size();
+  fan_.open_child(cell, in_child(*cell.cell.cell, kEntries, walker.vertex).side);
+  descending_.push_back(walker);
 }
 
 void PathTree::start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time) {
@@ -211,8 +225,8 @@ uint64_t PathTree::length_of(uint32_t first) {
       node.tie = ties_[node.tie].more;
       continue;
     }
-    node.length_cm =
-        node.tie != kNone || onwards == kUntold ? kUntold : onwards + map_->segment(node.segment).length_cm;
+    const uint32_t own_cm = node.segment.valid() ? map_->segment(node.segment).length_cm : 0;
+    node.length_cm = node.tie != kNone || onwards == kUntold ? kUntold : onwards + own_cm;
     unmeasured_.pop_back();
   }
   return nodes_[first].length_cm;

@@ -26,19 +26,27 @@ class PathTree {
     known_cm = known_cm == kUnmeasured || known_cm == length_cm ? length_cm : kUntold;
   }
 
+  // A way into the cell that a fan has run within.
+  struct Entry {
+    uint32_t place = 0;
+    // From its head to the target.
+    uint64_t length_cm = kUntold;
+  };
+
   PathTree(FanSearch& fan, Arena& arena) : fan_(fan), arena_(arena) {}
 
   // Takes a fan that has just run to a target's positions and given `times`. Sets the length of each source with
   // positions whose time is within `limit`, which must be within the fan's, and adds the regions on its way. The length
-  // is kUntold if its fastest paths differ in length or enter a region that is not held.
+  // is kUntold if its fastest paths differ in length or enter a region that is not held. After a run within a cell, it
+  // sets only the lengths of paths that stay there, and measures some entries too.
   void measure(const Costs& costs, std::span<const uint32_t> times, uint32_t limit, std::span<uint64_t> lengths_cm,
-               std::vector<RegionId>& regions);
+               std::vector<RegionId>& regions, std::span<Entry> entries = {});
 
  private:
   using Visit = FanSearch::Visit;
   static constexpr uint32_t kNone = ~uint32_t{0};
 
-  // A segment on a fastest path, or the last part of one up to the target.
+  // A segment on a fastest path, the last part of one up to the target, or the head of an entry.
   struct Node {
     SegmentId segment;
     // The node that follows, and the first of any others that do.
@@ -63,6 +71,7 @@ class PathTree {
     uint32_t time = 0;
   };
 
+  void enter(Visit& cell, const Entry& entry);
   void start(Visit& leaf, const FanSearch::Foot& foot, uint32_t time);
   void walk();
   void turn(const Walker& walker);
