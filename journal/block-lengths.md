@@ -92,8 +92,7 @@ Lengths take 50 bytes a segment beside the labels' 48. Making them takes 105 ns 
 If each block changes every 30 s, that is 0.07 cores for a copy of the 20 M map. So about 1,000 calls a second repay it on the old load, and 2,200 on the platform's.
 A region therefore gets lengths only while its measured calls repay them, and only if they fit beside its labels.
 
-**Without lengths, distances come from the tree of paths through the cells,** which [took about twice as long](matching-call.md#distances) as the walkers that are now gone.
-That affects a labelled region of 600,000 segments with under about 150 measured matching calls a snapshot, or with no memory to spare. When lengths come or go, a region is without labels for as long as making them takes.
+A labelled region of 600,000 segments has no lengths if it has under about 150 measured matching calls a snapshot, or no memory to spare. When lengths come or go, a region is without labels for as long as making them takes.
 
 | Making them | Time, as a multiple of settling the leaves' times |
 |---|---|
@@ -102,6 +101,29 @@ That affects a labelled region of 600,000 segments with under about 150 measured
 
 The two figures are from the 20 M and the 2 M map, and at 20 M the whole fell only from about 116 ns to 105. The first design stalled on loads that followed masked stores.
 In the second, sweeps in leaves take 30%, sweeps over gates 32%, and reading and packing the rest.
+
+## Regions without lengths
+
+At first the walkers were deleted, and such a region measured by the tree of paths through the cells. That was slower than 773cd518, for callers who seldom ask for distances and on nodes that are full.
+The first calls lost nothing, as they have no labels in either program.
+
+| Option | Verdict |
+|---|---|
+| Lengths for every labelled region that is ever measured | It doubles the labels' memory for a call a second, and does nothing for a full node |
+| **The walkers, behind the same trails** | Chosen. `FanMeter` follows the hubs for both, and only the parts within blocks are read or walked. It costs about 500 lines |
+
+| Served | 773cd518 | By the tree | By walkers |
+|---|---|---|---|
+| Porto with room for labels alone: µs of CPU a call with distances, in batches of 10, in turn | 151, 135, 146 | 175, 183, 192 | 126, 127, 137 |
+| 2 M, 15 measured calls a second beside 1,500 plain ones: µs that distances add to the median latency, in three windows of 20 s | 221, 217, 229 | 426, 352, 573 | |
+| The same, in a second run | 246, 160, 123 | | 197, 106, 184 |
+
+**Labels now come before lengths.** The busiest region used to take both before the next had any, so a full node could label only half as many regions as 773cd518.
+
+**The budget holds.** It counts two snapshots' lengths, which is 2.0 GB of the 2.4 that they added at 20 M. The rest, which may be a third snapshot's, comes out of the 150 bytes a segment that are kept for the map's pages.
+A node of the 2 M map had 30,000 drivers, measured calls all over the map, and closures that came and went. With `--max-segments` for 920 MB its anonymous memory peaked at 635 MB, and with 1,120 at 744.
+
+Batches compared matching calls, tables, trips, routes and `via` under 40 changing snapshots with closures, on Porto and on a grid, each with ample and with little memory. None of 700,000 pairs differed in time or distance.
 
 ## The limit
 

@@ -107,6 +107,20 @@ TEST_F(Labelling, KeepsItsLabelsWhereLengthsDoNotFit) {
   EXPECT_EQ(costs.labels[RegionId{2}], settled);
 }
 
+TEST_F(Labelling, LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse) {
+  const overlay::LabelLayout one{costs.regions[RegionId{1}]->shared_layout()};
+  const overlay::LabelLayout two{costs.regions[RegionId{2}]->shared_layout()};
+  const uint64_t room = two.bytes() + 2 * two.most_label_bytes() + 2 * kBytesForEachSegment +
+                        std::max(one.bytes() + 2 * one.most_label_bytes(), 2 * two.length_bytes());
+  LabelKeeper keeper{(map.segments().size() * LabelKeeper::kBytesInUse + room) / kBytesForEachSegment};
+  stage(keeper, {});
+  distances = 1;
+  ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
+  ASSERT_TRUE(has_lengths(*costs.labels[RegionId{2}]));
+  stage(keeper, {{1, 900}, {2, 1000}});
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(stage(keeper, {{1, 900}, {2, 1000}}), ElementsAre(1, 2));
+}
+
 TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
   LabelKeeper keeper{1'000'000};
   stage(keeper, {});

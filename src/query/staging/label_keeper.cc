@@ -112,16 +112,26 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
   std::vector<RegionId> order;
   for (const RegionId id : regions_.ids()) order.push_back(id);
   std::ranges::sort(order, std::greater{}, merit);
+  const auto is_in_demand = [&](RegionId id) { return costs.regions[id] && merit(id) >= 1 && !regions_[id].is_unfit; };
+
+  // Labels save several times as much as lengths of the same size, so lengths get only what all labels leave.
+  uint64_t for_later_labels = 0;
+  IdVector<RegionId, uint64_t> kept_for(regions_.size());
+  for (const RegionId id : order) {
+    const uint64_t bytes = is_in_demand(id) ? regions_[id].bytes.value_or(0) : 0;
+    if (for_later_labels + bytes < left_bytes) for_later_labels += kept_for[id] = bytes;
+  }
 
   std::vector<RegionId> chosen;
   size_t without_room = 0;
   for (const RegionId id : order) {
     Region& region = regions_[id];
-    const bool is_wanted =
-        costs.regions[id] && merit(id) >= 1 && !region.is_unfit && region.bytes.value_or(0) < left_bytes;
-    if (is_wanted) region.lay_out(costs.regions[id]->shared_layout(), left_bytes);
+    for_later_labels -= kept_for[id];
+    const bool is_wanted = is_in_demand(id) && region.bytes.value_or(0) < left_bytes;
+    if (is_wanted)
+      region.lay_out(costs.regions[id]->shared_layout(), left_bytes - std::min(for_later_labels, left_bytes));
     if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
-      without_room += costs.regions[id] && merit(id) >= 1 && !region.is_unfit;
+      without_room += is_in_demand(id);
       region.layout = nullptr;
       continue;
     }
