@@ -13,6 +13,9 @@ namespace {
 
 // With no more ends than this on one side, a fan from each of them is faster than a table.
 constexpr size_t kFewEnds = 8;
+// A fan from a source cannot use labels. To so few targets, as the two ways to pass a drop-off, trips by labels are
+// faster.
+constexpr size_t kFewTargets = 2;
 
 void add_regions_of(const Costs& costs, std::span<const End> ends, std::vector<RegionId>& regions) {
   IdRange<SegmentId> known;
@@ -125,11 +128,13 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   const RegionLabels* const labels = labels_of_all(costs, sources, targets, matrix.regions);
   if (with_lengths && labels != nullptr && has_lengths(*labels) && fans_beat_table(sources, targets)) {
     scratch_->thin.measure_each(costs, sources, targets, matrix);
-  } else if (pairs == 1) {
-    const End &source = sources.front(), &target = targets.front();
-    const bool is_for_fan = !with_lengths && labels != nullptr && start_in_one_block(*labels, source, target);
-    if (!is_for_fan || !scratch_->thin.time_by_labels(costs, source, target, matrix.times_ms.front()))
-      scratch_->trips.fill_pair(costs, source, target, 0, matrix);
+  } else if (pairs == 1 || (labels != nullptr && sources.size() == 1 && pairs <= kFewTargets)) {
+    for (size_t pair = 0; pair < pairs; ++pair) {
+      const End &source = sources.front(), &target = targets[pair];
+      const bool is_for_fan = !with_lengths && labels != nullptr && start_in_one_block(*labels, source, target);
+      if (!is_for_fan || !scratch_->thin.time_by_labels(costs, source, target, matrix.times_ms[pair]))
+        scratch_->trips.fill_pair(costs, source, target, pair, matrix);
+    }
   } else if (std::min(sources.size(), targets.size()) <= (with_lengths ? 1 : kFewEnds)) {
     scratch_->thin.run(costs, sources, targets, matrix);
   } else {

@@ -111,6 +111,8 @@ class PartsCluster(unittest.TestCase):
             replies.append(cls.answer("Place", {"points": points}))
             hints = [placement["hint"] for placement in replies[-1]["placements"]]
         for start, end in ends:
+            finishing = [start | {"via": [place]} for place in cls.places]
+            replies.append(cls.answer("Matrix", {"sources": finishing, "targets": [end], "withDistances": True}))
             route = cls.answer("Route", {"points": [start, end], "withSegmentTimes": True})
             way = {"segments": route["segments"], "map": route["snapshot"]["map"]}
             hinted = [{**point, "hint": hint} for point, hint in zip((start, end), route.pop("hints", ["", ""]))]

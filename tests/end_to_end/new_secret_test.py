@@ -1,4 +1,4 @@
-"""A change of the secret renames no driver."""
+"""A change of the secret renames no driver, and spoils no hint."""
 
 import itertools
 import shutil
@@ -69,6 +69,25 @@ class NewSecret(unittest.TestCase):
 
     def trip_s(self):
         return self.call("query-0", "Route", {"points": [at(100), at(1900)]}).get("durationMs", 0) / 1000
+
+    def test_hints_from_before_the_change_give_the_same_answers(self):
+        def answer(source):
+            call = {"sources": [source], "targets": [at(1900)], "withPositions": True}
+            reply = wait_for("an answer", lambda: self.call("query-0", "Matrix", call))
+            self.assertNotIn("ignoredHints", reply)
+            return reply["durationsMs"], reply["sourcePositions"][0].pop("hint"), reply["sourcePositions"]
+
+        # Only its hint or its memory tells which way the car faces.
+        first, second = ({"lon": at(900 - 50 * fix)["lon"], "lat": 0.01, "unixMs": 4000 * fix} for fix in (1, 2))
+        followed = second | {"previousHint": answer(first | {"heading": 270, "speed": 12})[1]}
+        times, hint, places = answer(followed)
+        self.assertNotEqual(answer(second)[0], times)
+
+        self.change_secret()
+        for source in (followed, second | {"hint": hint}):
+            new_times, new_hint, new_places = answer(source)
+            self.assertEqual((new_times, new_places), (times, places))
+            self.assertNotEqual(new_hint, hint, "the seal must follow the secret")
 
     def test_cars_that_halted_under_the_old_secret_make_a_standstill_under_the_new(self):
         # After the second change, neither secret is the one that the key was made from.
