@@ -109,3 +109,10 @@ A call with hints and distances and its 25 fixes' `Place` so come to about 240 Â
   the memory's text with its checksums 9%, and nothing else over 5%. Pieces that are cut in the map's file, and an arena for the messages, are the two steps that are left.
 - **Trails.** Parsing 800 fixes takes 80 to 90 Âµs before any is followed, and each trail starts with a search of the tiles whose misses do not overlap.
   **Vague trails gained nothing that could be measured.** They keep a dozen hypotheses for each fix, and all three ways of keeping fewer misplaced more drivers. `Place` follows such a driver for a sixth of the cost of each trail.
+
+## Checked on real nodes
+
+- Hints and memories from before a change of secret give the same answers after it (`new_secret_test.py`).
+- Hinted and repeated calls equal single routes with each profile, `avoid`, a departure, a closure and a map switch (`same_answers_test.py`). They equalled single trips as a timed rule began and ended.
+- Two nodes with parts of a map placed 8,000 fixes with made-up memories alike, and no call took over 16 ms.
+- `Navigate` with a trail is wrong in 424 calls of [the clean scene's 2,000 drives on three maps](navigate.md), where 406 were recorded before the new rule for trails. With a lone fix it is 2,088 for 2,080, and with a token 14 as before.
