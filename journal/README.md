@@ -19,13 +19,16 @@ untuned study that came before this code.
 | [Roads and tags](roads-and-tags.md), [steady maps](steady-maps.md) | Access tags, islands, booths and shut gates; a checked map that no writer can change |
 | [Explaining traces](explaining-traces.md), [trails and restrictions](trails-and-restrictions.md), [Navigate](navigate.md) | Strays as states of the search; a place within a restriction; one filter, and a token that remembers |
 | [`Place`](place.md), [a platform's load](platform-load.md) | A hint that stands for a trail; matching calls as dispatch sends them |
+| [Sealed hints](sealed-hints.md), [kept placings](kept-placings.md), [lengths in blocks](block-lengths.md) | Hints that need no check; points that are asked about again; distances with no paths |
+| [`via`](via.md), [tours](tours.md) | Drivers who must finish first; a time for each stop |
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
 | [The matching call](matching-call.md), [trips and routes](trips-and-routes.md), [shared snapshots](shared-snapshots.md) | Hubs in vectors, and distances by labels; naps, fibers and io_uring; sharing cells and label columns |
 | [Batches](batches.md), [lengths of a table](table-lengths.md), [counts](counts.md) | Many calls in one; unpacking paths cell by cell; budgets of instructions in CI |
 | [The served call](served-call.md), [allocations and leaves](call-bookkeeping.md) | A matching call's budget and floors, and what makes it wait |
-| [Many metrics](many-metrics.md) | Departures and avoided roads, customized on demand |
+| [Many metrics](many-metrics.md), [forecasts](forecasts.md) | Departures and avoided roads, customized on demand; slots that outlast a snapshot |
+| [The period](snapshot-period.md), [stored layouts](stored-layouts.md), [the cost of staging](staging-cost.md) | Fewer snapshots while all is calm; quicker starts; the roofline of labels |
 | [Tours](tours.md), [drivers who must finish first](via.md) | Each leg as a trip of its own, under its own slot |
 | [Alternatives](alternatives.md), [isochrones](isochrones.md), [steps](steps.md) | Further routes; from times to areas; signs, tolls and stops |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
@@ -52,6 +55,7 @@ untuned study that came before this code.
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
 | [Lost data](lost-data.md), [clocks](clocks.md), [expiring seats](expiring-seats.md) | When the store stops; no guesses at the time of day; voters that can vanish |
 | [Anchors and eras](anchor-and-eras.md), [one time](one-time.md) | Restored volumes and salvages; dates that no step of a clock shifts |
+| [Lasting votes](lasting-votes.md), [the senders' clock](senders-clock.md) | Leases through a restart; a witness against a slow calendar |
 | [Sources](sources.md), [feeds](feeds.md) | Speeds and ages from one function; each fix at its own time, and what a sender declares |
 | [Followers](followers.md), [takeovers from a summary](summary-takeovers.md) | An exact copy of each owner; what a new owner knows without one |
 | [One door](one-door.md), [callers](callers.md) | One path for every call, and admission by cost and by waiting; names, shares and tracing |
@@ -59,6 +63,7 @@ untuned study that came before this code.
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
+| [Busy threads](busy-threads.md), [where the time goes](where-the-time-goes.md) | The floor of a call's transport; the main job at full size, beside its limits |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
 | [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
 | [The continent load](continent-load.md), [bursts](bursts.md), [a lost zone](lost-zone.md) | Ten times the mission's calls; the order of large calls; owners' memory and takeovers |
@@ -78,7 +83,7 @@ untuned study that came before this code.
 | [Independent tests](independent-tests.md) | Other feeds, devices, closures and calendars on 0.9.0: what held, and what broke |
 | [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
 | [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
-| [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
+| [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [the third](third-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

@@ -102,8 +102,9 @@ Testers found these after the redesigns. The README has each that is still true.
 | Dead probes' speeds passed under a vendor's age, in six ways | Fixed |
 | A `sequence` that is constant, or that wraps | Fixed |
 | `Navigate` took a sound fix after a stray for `off_route` | Fixed. Near a route's start a stray can still mislead it, which is an estimate's error with no rate |
-| [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | Impossible for a lone feed. Beside other senders, their common lead could show it, and **that is not built** |
+| [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | [Fixed](senders-clock.md) for a step back beside a prompt feed, and impossible for a lone feed. For [time that clocks lose in a power cut](bugs/clocks-downtime-hides-a-late-feed.md), **a partial remedy is not built** |
+| A vendor's speeds went after a power cut | [Fixed](senders-clock.md) |
 | [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | Fixed, as summaries now carry it. Only unit tests have tried that |
 | On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
-| With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | **Not examined.** It is an estimate's error, but was not compared with 0.10.0 |
-| After a phone's clock is put back, `previousHint` places by lone fixes for as long | **Open.** It is new with that field; [the cause and a fix](place.md#what-a-tester-found) |
+| With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | [Traced and mended](place.md#a-trail-against-a-lone-fix). What is left, 0.7% against 0.5%, is an estimate's error, and 0.10.0 had 1.2% |
+| After a phone's clock is put back, `previousHint` places by lone fixes for as long | [Fixed](place.md#what-a-tester-found) |

@@ -1,0 +1,51 @@
+# The third stage of 0.11.0
+
+This file has the stage's targets, what the tests of the whole found, and what comes next. [Where the time goes](where-the-time-goes.md) has the runs at full size.
+Apart from those and the next table, the figures are from 32 cores at a load of 50 to 150, and many are single runs.
+
+## The CPU of a call
+
+773cd518 and ea3ea773 took three turns on a machine that ran nothing else, with a new map of 20 M segments. `bench/calls` ran five times at once, on six cores each.
+The host still kept the cores waiting for 45 to 195 s in each run of about 130 s, and the spread shows that. None of 3,471 sampled calls differed from Dijkstra's.
+
+| µs of the answering thread | 773cd518 | ea3ea773 | Ratio of the medians | Target |
+|---|---|---|---|---|
+| Plain | 97, 121, 98 | 111, 101, 83 | 1.03 | 0.75 |
+| Distances | 191, 238, 195 | 170, 151, 121 | 0.77 | 0.5 |
+| Hints | 146, 158, 140 | 104, 107, 86 | 0.71 | 0.35, and under a plain call |
+| Hints and distances | 233, 271, 252 | 153, 167, 121 | 0.61 | |
+| Trails | 1,189, 1,440, 1,274 | 585, 655, 471 | 0.46 | 0.33 |
+
+**Every target is missed.** The plain call's median lies within the old range, so it shows no change. A call with hints costs as much as a plain one, and no longer half as much again.
+Placed by `Place` with each fix used twice, a call with distances is about 153 + 25 × 4.2 = 260 µs by a sum of separate runs, or 0.19 of the old call with trails and distances, for a target of 0.1.
+
+With staging included, distances took 233, 289 and 231 µs before, and 261, 137 and 122 now. Those figures are unsound: the node's period had grown to 15 s, and a window of 10 s had one staging or none.
+So whether the lengths repay their staging at this rate of calls is not shown here. `bench/calls` needs a window of whole periods.
+
+What stands in the way: the search is 55% of a call with hints, and [the kernel takes 11 to 20 µs](busy-threads.md#the-floor). The plain search had [two attempts](block-lengths.md), and neither gained on these drivers.
+Kept exits and sorted batches, which gained a fifth in prototypes, were not built.
+
+## Targets
+
+| Part | Met | Missed |
+|---|---|---|
+| [Hints and `Place`](sealed-hints.md) | Placing a call by hints takes 13 µs for 50, and a fix 4.2 for 8.3 | The ratios above. Vague trails gained nothing |
+| [Distances](block-lengths.md) | Their search takes half the time | The ratio above. They take 50 bytes a segment for each snapshot |
+| [`via`](via.md), [tours](tours.md) | Built, with `Navigate` in a `Batch`, all of the API in Python, and a dispatcher | Nobody else has tried tours. Vehicles are not begun |
+| [The transport](busy-threads.md) | A long `Place` no longer holds up matching calls | 6.5 and 10 cores at the mission load. An idle cluster still takes 0.12 cores. Calls that fail with no fault are not traced. Shares through a full HAProxy |
+| [Departures](forecasts.md) | None of 6,407 matching calls failed at 200 a second, where 53% did. None fails under a kept metric | 0.01% to 0.09% fail at 2,000 a second. A first `avoid` across all of 20 M times out |
+| [Staging](staging-cost.md), [layouts](stored-layouts.md) | An owner's set-up is 13.5 times cheaper | 3 cores at 120 M. A restarted node is ready in 5.6 to 7.2 s, for 12 before and a target of 5 |
+| [Owners](followers.md) | At 4 M, a lost zone adds 2.5 s to ages. At 2 M a switch takes 29 to 35 s. Memory is level from minute 90 of an offline soak | A probe takes 4% more instructions than in 0.9.0. A switch needs 1.4 times the memory. A small town writes about 25 GB a day, and ten acknowledgements a second need at least 7 |
+| [Votes](lasting-votes.md) | They outlast a restart, and the lending of grants is gone | Query nodes keep theirs only with an anchor, which the units and the chart do not give them. The ledger has about 420 seeds, not thousands |
+| The mirror | | Not begun |
+
+## What the whole showed
+
+| Failure | Cause |
+|---|---|
+| Two planted bugs of the leases were no longer caught | Every simulated node kept its vote, so folders and farewells no longer mattered. Nodes with no anchor still rely on both. Those two now run with no kept votes, on the same seeds and limits, and a new test runs the same faults there with no bug |
+| The patch that plants `wiped-node-counts` | Its context had changed |
+
+A slower pace for the anchor saved 4 GB a day in a small town, but let a power cut hide a restore that lacked 5 s of confirmed batches. It was [taken back](lasting-votes.md).
+
+The promises' runs now give query nodes anchors, as `kestrel up` does. So they say nothing of votes under the chart's defaults.
