@@ -6,7 +6,7 @@ Apart from those and the next table, the figures are from 32 cores at a load of 
 ## The CPU of a call
 
 773cd518 and ea3ea773 took three turns on a machine that ran nothing else, with a new map of 20 M segments. `bench/calls` ran five times at once, on six cores each.
-The host still kept the cores waiting for 45 to 195 s in each run of about 130 s, and the spread shows that. None of 3,471 sampled calls differed from Dijkstra's.
+The host still kept the cores waiting for 45 to 195 s in each run of about 130 s, and the spread shows that. None of 3,464 sampled calls differed from Dijkstra's.
 
 | µs of the answering thread | 773cd518 | ea3ea773 | Ratio of the medians | Target |
 |---|---|---|---|---|
