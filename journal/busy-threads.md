@@ -5,7 +5,7 @@
 At the mission load, 0.10.0 took 9.6 cores through the library and 14.3 from HTTP/1.1 clients, where 6.5 and 10 were wanted. On the continent, thinly spread calls cost more than all the matching.
 A node gives each new connection to the loop that has fewest, so all its threads are a little busy. Each call then pays for a wake-up and for cold caches.
 
-**What was kept saves about a tenth of a lightly loaded node, and nothing on crowded cores. It does not reach those targets,** and the whole mission load was not run again.
+**Shared threads were later [taken out](#taken-out). They saved about a tenth of a lightly loaded node, and nothing on crowded cores. That does not reach those targets,** and the whole mission load was not run again.
 
 All figures are from five cores of a shared Xeon VM at load averages of 60 to 150, whose host took about 10% of the time when we looked. The map has 2 M segments, and the calls are the mission's mix unless marked.
 A time is the CPU of a query node's answering threads over the calls answered, in windows of 2 or 3 s. Variants that took turns differed by 10% from one window to the next.
@@ -39,7 +39,7 @@ A reactor of our own would save at most 1.6 µs, and io_uring nothing. What diff
 | Move idle connections between loops | Not built. Asio's TLS stream cannot change its context, and a burst would have to wait for hundreds of moves |
 | Ask callers to connect again | Not built. It is slower still to answer a burst |
 | Keep the threads on one core | 61, 63 and 61 µs in the runs above, with the whole cluster there. It takes from the kernel the choice of a free core |
-| **A thread runs other threads' loops** | Chosen. Nothing that belongs to a loop changes, TLS and the calls to other nodes included, and spreading out is one wake-up for each loop |
+| **A thread runs other threads' loops** | Chosen at first. Nothing that belongs to a loop changes, TLS and the calls to other nodes included, and spreading out is one wake-up for each loop |
 
 `net/thread_sharing.h` decides, and `net/asio/runner.h` does it. A *host* takes guests up to 55% of a core, and gives one back above 70%. It lets all go once it has found work waiting for 3 ms.
 Only query nodes do this. The price is that a callback which blocks, as on a missing page of the map, now holds up its thread's guests too.
@@ -69,6 +69,12 @@ These runs did not repeat the harm, so the rule is a precaution for the p99. On 
 
 Without sharing, a thinly spread call is dearer than in 0.10.0. That took 98, 86, 83, 86 and 86 µs, e5e78a04 with [the door](one-door.md) and [the callers' accounts](callers.md) 105, 90, 94, 89 and 92, and this design, spread out, 104, 93, 95, 91 and 94.
 The profile shows no one cause. The largest additions are shared counts of references, clocks and finding a loop's worker, at 0.3% to 0.5% each.
+
+### Taken out
+
+Sharing is now [a patch](../experiments/shared_threads.patch). It was not timed again, and the reasons are arguments from the figures above and from [the runs at full size](where-the-time-goes.md).
+Its gain was a tenth of the serving threads' CPU, at a load at which nobody is short of cores. At peak, every round crowds the cores, which turns it off for the 2 s until the next.
+One of two comparisons had a worse p99. And nodes at full size took tens of thousands of major page faults a second, each of which would hold up all of a host's loops. The naps of 250 µs stay.
 
 ### Naps
 

@@ -23,7 +23,7 @@ std::unique_ptr<AsioLoop> make_loop_with_room_for_sockets(const Credentials& cre
 }  // namespace
 
 LoopThread::LoopThread(const std::string& name, const Credentials& credentials)
-    : loop_(make_loop_with_room_for_sockets(credentials)), thread_([this] { loop_->runner().run(); }) {
+    : loop_(make_loop_with_room_for_sockets(credentials)), thread_([this] { loop_->run(); }) {
   constexpr size_t kLongestName = 15;
   pthread_setname_np(thread_.native_handle(), name.substr(0, kLongestName).c_str());
 }

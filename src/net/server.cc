@@ -136,8 +136,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   Worker& freest_worker() const {
-    return *std::ranges::min_element(
-        workers_, {}, [](const Worker& one) { return std::pair{!one.has_room(), one.census.connections.load()}; });
+    return *std::ranges::min_element(workers_, {}, [](const Worker& one) {
+      return std::pair{!one.has_room(), one.census.connections.load()};
+    });
   }
 
   bool is_exempt(std::string_view verb, std::string_view path) const {
@@ -198,8 +199,6 @@ struct Server::Parts {
   explicit Parts(ServerOptions options) : service(std::move(options)) {}
 
   Service service;
-  std::optional<ThreadSharing> sharing;
-  std::vector<AsioLoop*> loops;
   std::deque<Worker> workers;
   LoopThread accepting{"accept"};
   std::shared_ptr<Listener> listener;
@@ -219,7 +218,7 @@ Server::Server(ServerOptions settings) : parts_(std::make_unique<Parts>(std::mov
   allow_many_files();
 
   for (size_t i = 0; i < options.threads; ++i) {
-    parts_->loops.push_back(&parts_->workers.emplace_back(fmt::format("io-{}", i), options).thread.asio());
+    parts_->workers.emplace_back(fmt::format("io-{}", i), options);
   }
   parts_->listener = std::make_shared<Listener>(parts_->accepting.asio(), address, parts_->service, parts_->workers);
   address.port = parts_->listener->port();
@@ -237,12 +236,6 @@ Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread
 void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
-  // Only now, so that what has been posted to a loop until now runs on its own thread.
-  if (parts_->service.options.shares_threads && parts_->loops.size() > 1) {
-    ThreadSharing& sharing = parts_->sharing.emplace(parts_->loops.size());
-    for (AsioLoop* loop : parts_->loops)
-      loop->post([this, loop, &sharing] { loop->runner().share_with(parts_->loops, sharing); });
-  }
   parts_->started_listener = parts_->listener;
   parts_->accepting.loop().post([listener = std::move(parts_->listener)] { listener->accept(); });
 }

@@ -14,9 +14,6 @@ struct ServerOptions {
   // HOST:PORT. Port 0 takes a free one.
   std::string listen = "127.0.0.1:0";
   size_t threads = 1;
-  // Whether a thread with room runs other threads' loops too. No handler may then wait for another of the loops, or
-  // count on staying on one thread. See ThreadSharing.
-  bool shares_threads = false;
   Security security;
   // For calls that handlers make from the server's loops.
   Credentials credentials;

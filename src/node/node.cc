@@ -59,7 +59,6 @@ net::ServerOptions server_options(const NodeOptions& options, const CallersFile*
   if (callers_file != nullptr) server.security.callers = callers_file->callers();
   // A traffic node's work is not on the server's threads.
   server.threads = options.role == cluster::pb::TRAFFIC ? 1 : options.threads;
-  server.shares_threads = options.role == cluster::pb::QUERY;
   return server;
 }
 

@@ -1,5 +1,8 @@
 #include "net/asio/asio_loop.h"
 
+#include <boost/asio/executor_work_guard.hpp>
+#include <thread>
+
 #include "net/asio/connection_pool.h"
 
 namespace kestrel::net {
@@ -52,10 +55,16 @@ void AsioLoop::give_back(std::string buffer) {
   buffers_.push_back(std::move(buffer));
 }
 
-// The letter wakes a thread that has the loop as its guest.
-void AsioLoop::interrupt() {
-  io_->stop();
-  post([] {});
+void AsioLoop::run() {
+  mailbox_->claim_this_thread();
+  const auto keep_running = asio::make_work_guard(*io_);
+  while (io_->run_one() != 0) {
+    if (!napper_.naps()) continue;
+    const Instant start = now();
+    napper_.review(start);
+    io_->poll();
+    std::this_thread::sleep_for(start + Napper::kPeriod - now());
+  }
 }
 
 void AsioLoop::close() {

@@ -7,9 +7,9 @@
 
 #include "net/asio/asio.h"
 #include "net/asio/mailbox.h"
-#include "net/asio/runner.h"
 #include "net/asio/turn_queue.h"
 #include "net/loop.h"
+#include "net/napper.h"
 #include "net/overload/rounds.h"
 #include "net/overload/socket_waits.h"
 #include "net/security.h"
@@ -51,13 +51,14 @@ class AsioLoop final : public Loop {
   void give_back(std::string buffer);
 
   SocketWaits& socket_waits() { return socket_waits_; }
-  Runner& runner() { return runner_; }
+  Napper& napper() { return napper_; }
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
-  // Ends its Runner's run(). Any other thread may call it.
-  void interrupt();
-  // After that run: drops all work and closes every socket. The Loop's methods stay safe to call, and do nothing.
+  // Runs until interrupt(), which any thread may call.
+  void run();
+  void interrupt() { io_->stop(); }
+  // After run(): drops all work and closes every socket. The Loop's methods stay safe to call, and do nothing.
   void close();
 
  private:
@@ -75,7 +76,7 @@ class AsioLoop final : public Loop {
   std::vector<std::shared_ptr<Wire>> writing_;
   bool are_writes_held_ = false;
   std::vector<std::string> buffers_;
-  Runner runner_{*this};
+  Napper napper_;
   Rounds rounds_;
   SocketWaits socket_waits_;
   TurnQueue waiters_{*io_, Rounds::kWaitersInATurn};

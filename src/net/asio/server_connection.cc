@@ -230,7 +230,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   const Result<bool> is_counted = ticket.is_query_or_push() ? ticket.caller->begin_call() : false;
   if (!is_counted) return answer(ticket, error_response(is_counted.error()));
   ticket.is_counted = *is_counted;
-  if (last_read() > last_progress_) loop().runner().napper().note_read(last_progress_, last_read());
+  if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = last_read();
   const bool is_query = ticket.granted == Access::kQuery;

@@ -24,11 +24,6 @@ void offer(SSL* tls, std::string_view protocol) {
   SSL_set_alpn_protos(tls, reinterpret_cast<const unsigned char*>(list.data()), list.size());
 }
 
-// The end of a look-up wakes only a loop that waits in Asio, and not one that shares a thread.
-void keep_awake(Loop& loop, std::weak_ptr<Tcp::resolver> lookup) {
-  if (!lookup.expired()) loop.after(1ms, [&loop, lookup = std::move(lookup)] { keep_awake(loop, lookup); });
-}
-
 }  // namespace
 
 Wire::Wire(AsioLoop& loop, Socket socket, asio::ssl::context* tls)
@@ -55,7 +50,6 @@ void Wire::connect_to(const Address& address, std::string_view protocol) {
     problem ? close(problem.message()) : connect_to_any({found.begin(), found.end()}, host);
   };
   resolver->async_resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service, on_found);
-  keep_awake(loop_, resolver);
 }
 
 void Wire::connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host) {
