@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/regions/origin.h"
 #include "query/reply/replier.h"
 
 namespace kestrel::query {
@@ -14,6 +15,10 @@ struct JobTools {
   net::Scope& scope;
   // Null where only the live metric is asked for.
   MetricKeeper* metrics;
+  // Of the call that has this copy.
+  Origin origin;
+
+  JobTools for_call(Origin own) const { return {search, replier, replicas, scope, metrics, own}; }
 };
 
 }  // namespace kestrel::query

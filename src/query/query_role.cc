@@ -140,6 +140,7 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
   const Duration gives_way_for = lane != BulkLane::kSmallCalls ? kGivingWayToCost * costs_.cost_of(workload)
                                  : workload.is_matching        ? 0s
                                                                : kBatchesGiveWayFor;
+  context.is_large = true;
   if (!context.caller_gone) context.caller_gone = exchange.watch_caller();
   Pool& pool = pools_.at(static_cast<size_t>(lane));
   pool.queue.add(context, gives_way_for,
@@ -159,10 +160,11 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
                  });
 }
 
-// A piece of another node's call has been admitted there, so it is refused only if the large calls' line is full.
+// A piece of another node's call has been admitted there, so it is refused only from a line that is far behind.
 template <typename In, typename Out, typename F>
 void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
-  Context context = Context::of(call.exchange(), Urgency::kExempt);
+  const bool yields = !is_bulk(call.request()) && Origin::yields_in(call.exchange().request().headers);
+  Context context = Context::of(call.exchange(), yields ? Urgency::kPiece : Urgency::kExempt);
   context.home = home;
   admit(call.exchange(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
     if (!start) return call.reply(error_of(start));
@@ -186,7 +188,7 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
     const Home home{staged->map_key, region_of(staged->costs.map(), call.request())};
     take_piece(call, home, workload_of(call.request()), [call, staged](Engine& engine, const Context& context) {
       if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, engine.search()));
-      const JobTools tools = engine.tools();
+      const JobTools tools = engine.tools().for_call(context.origin());
       spawn_for_call(tools, work_under_metric<In, Out>(call.request(), staged, tools, context.deadline,
                                                        [call](const Result<Out>& reply) { call.reply(reply); }));
     });

@@ -98,6 +98,30 @@ TEST_F(BulkLine, AFullLineRefusesItsDearestCallAndNotTheNewcomer) {
   first_.stop();
 }
 
+TEST_F(BulkLine, AnOverloadCostsTripsAndThenStaleRoundsButNoFreshOne) {
+  constexpr size_t kRound = BulkQueue::kMostInSlowLine, kTrips = 8;
+  std::string refused, run;
+  std::latch done{2 * kRound + kTrips + 1};
+  const auto add = [&](char name, size_t count, Duration gives_way_for) {
+    for (size_t call = 0; call < count; ++call) {
+      queue_.add(kPatient, gives_way_for, [&, name](const Result<size_t>& thread) {
+        (thread ? run : refused) += name;
+        done.count_down();
+      });
+    }
+  };
+  add('t', kTrips, 1ms);
+  add('s', kRound, 0s);
+  std::this_thread::sleep_for(BulkQueue::kSlowAfter + 2ms);
+  add('t', 1, 1ms);
+  add('f', kRound, 0s);
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(refused, std::string(kTrips + 1, 't') + std::string(kRound - kTrips, 's'));
+  EXPECT_EQ(run, std::string(kRound, 'f') + std::string(kTrips, 's'));
+}
+
 TEST_F(BulkLine, RunsNoCallThatIsUnwantedAndThenTheNewestFirst) {
   std::string outcomes;
   std::latch done{6};

@@ -261,6 +261,22 @@ TEST(CallQueue, PeersPiecesAreNeverRefusedAndTripsKeepASmallShareBesideTooManyMa
   EXPECT_EQ(node.of[Urgency::kOrdinary].refused, 0);
 }
 
+TEST(CallQueue, AFloodOfPiecesOfTripsHoldsUpNoMatchingCall) {
+  Node node;
+  for (Duration at = 0s; at < 2s; at += kTripCost / 2) node.expect(Urgency::kPiece, at);
+  node.serve(2s, 0.001, 0.2);
+  EXPECT_EQ(node.of[Urgency::kMatching].answered, 8'000);
+  EXPECT_LT(node.of[Urgency::kMatching].longest, 5ms);
+}
+
+TEST(CallQueue, AnOverloadOfTripsCostsNoPieceOfAnother) {
+  Node node;
+  for (Duration at = 1s; at < 3s; at += 1ms) node.expect(Urgency::kPiece, at);
+  node.serve(3s, 1.2, 0.001);
+  EXPECT_GT(node.of[Urgency::kOrdinary].refused, 0);
+  EXPECT_EQ(node.of[Urgency::kPiece].answered, 2'000);
+}
+
 TEST(CallQueue, DropsCallsThatHaveWaitedUntilTheirDeadline) {
   Node node;
   for (int i = 0; i < 7'000; ++i) node.expect(Urgency::kOrdinary, 0s);

@@ -70,6 +70,7 @@ struct TestNode {
     serve(kDraw);
     router.handle(kShare, [this](const auto& call) {
       ++shares;
+      note_origin(call.exchange());
       const StagedPtr staged = shelf.find(call.request().snapshot());
       if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
       engine.answer_share(call.request(), staged, Context::of(call.exchange(), Urgency::kExempt),
@@ -85,11 +86,19 @@ struct TestNode {
   template <typename In, typename Out>
   void serve(const net::Method<In, Out>& method) {
     router.handle(method, [this](const net::Call<In, Out>& call) {
+      note_origin(call.exchange());
       if (sends_empty_pieces) return call.reply(Out{});
       const StagedPtr staged = shelf.find(call.request().snapshot());
       call.reply(staged ? work_on(call.request(), *staged, engine.search())
                         : error(Code::kAborted, "no such snapshot"));
     });
+  }
+
+  void note_origin(const net::Exchange& piece) {
+    const net::Headers& headers = piece.request().headers;
+    const std::scoped_lock lock{origins_mutex};
+    origins.insert(fmt::format("{} of {}", headers.find(Origin::kHeader).value_or("?"),
+                               headers.find(net::kCallerHeader).value_or("?")));
   }
 
   void put(Staged staged, const Holds& holds) {
@@ -105,7 +114,9 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const Context terms{{request.min_snapshot(), {}, BootClock::now() + patience}, is_gathered};
+    Context terms = context;
+    static_cast<Terms&>(terms) = {request.min_snapshot(), {}, BootClock::now() + patience};
+    terms.is_gathered = is_gathered;
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
@@ -120,6 +131,9 @@ struct TestNode {
   std::atomic<bool> sends_empty_pieces = false;
   std::atomic<void (*)(v1::BatchResponse&)> spoil_share = nullptr;
   bool is_gathered = false;
+  Context context;
+  std::mutex origins_mutex;
+  std::set<std::string> origins;
   Duration patience = net::kPatience;
   // Its shelf has this time, so no claim lapses.
   const Instant started = BootClock::now();
@@ -494,7 +508,8 @@ class Street : public testing::Test {
     *trip.add_targets() = point_at(town.place('L'));
   }
   Staged at_kmh(SnapshotId id, double kmh, Duration age = 1s) {
-    return stage(town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
+    return stage(
+        town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
   }
 
   test::Town town{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 6, .leaf_junctions = 2}}};
@@ -583,6 +598,37 @@ TEST_F(StreetBatch, StartsAgainWholeOnTheNextMapOnceAReplicaHasDroppedTheLast) {
     cluster.nodes[0].put(switched, [](RegionId) { return true; });
   }};
   EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+}
+
+TEST_F(Street, EveryPieceAndShareNamesItsCallerAndIsUrgentOnlyForASmallMatchingCall) {
+  cluster.put(at_kmh(1, 36));
+  net::Caller dispatch{"dispatch", 1};
+  const auto take_origins = [&] {
+    std::set<std::string> origins;
+    for (const uint32_t node : {1, 2}) {
+      const std::scoped_lock lock{cluster.nodes[node].origins_mutex};
+      origins.merge(std::exchange(cluster.nodes[node].origins, {}));
+    }
+    return origins;
+  };
+  Context& context = cluster.nodes[0].context;
+  context.caller = &dispatch;
+  for (const auto& [urgency, is_large, origin] : {std::tuple{Urgency::kMatching, false, "matching of dispatch"},
+                                                  std::tuple{Urgency::kOrdinary, false, "other of dispatch"},
+                                                  std::tuple{Urgency::kExempt, true, "other of dispatch"}}) {
+    context.urgency = urgency;
+    context.is_large = is_large;
+    EXPECT_TRUE(cluster.nodes[0].matrix(trip));
+    EXPECT_THAT(take_origins(), testing::Contains(origin));
+    // These go to other nodes as shares.
+    v1::BatchRequest local;
+    for (const char place : std::string{"ACEGIL"}) {
+      v1::MatrixRequest& call = *local.add_calls()->mutable_matrix();
+      *call.add_sources() = *call.add_targets() = point_at(town.place(place));
+    }
+    EXPECT_TRUE(cluster.nodes[0].batch(local));
+    EXPECT_THAT(take_origins(), testing::Contains(origin));
+  }
 }
 
 TEST_F(StreetBatch, WaitsForAReplicaToStageItsSnapshot) {
@@ -1108,7 +1154,8 @@ Result<check::Coverage> verified(const map::Map& map, map::Speed speed, const v1
   if (answer) *call.mutable_route()->mutable_answer() = *answer;
   const check::Arrivals arrivals{map};
   check::Dijkstra dijkstra{arrivals};
-  return check::check_answer(map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
+  return check::check_answer(
+      map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
 }
 
 TEST(Engine, VerifyAgreesWithRoutesThatContinueStraight) {

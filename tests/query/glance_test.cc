@@ -29,6 +29,18 @@ v1::MatrixRequest random_matrix(Random& random) {
   return matrix;
 }
 
+TEST(Glance, TheFarPointsOfAMatchingCallAreAsUrgentAsItIs) {
+  v1::BatchRequest batch;
+  v1::MatrixRequest& to_itself = *batch.add_calls()->mutable_matrix();
+  to_itself.add_sources();
+  to_itself.add_targets();
+  for (const bool is_urgent : {false, true}) {
+    net::Request request = net::encode_request(client::kBatch.path, batch);
+    Origin{.is_urgent = is_urgent}.name_in(request.headers);
+    EXPECT_EQ(urgency_at_a_glance(request), is_urgent ? Urgency::kMatching : Urgency::kOrdinary);
+  }
+}
+
 TEST(Glance, AgreesWithTheDecodedRequestAloneAndInABatch) {
   for (uint64_t seed = 0; seed < 500; ++seed) {
     Random random{seed, 0};

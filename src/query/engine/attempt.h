@@ -18,7 +18,10 @@ class Attempt {
   using Out = typename OwnJob::Response;
 
   Attempt(StagedPtr staged, const In& request, const JobTools& tools, const Context& context)
-      : staged_(std::move(staged)), request_(&request), tools_(tools), deadline_(context.deadline) {}
+      : staged_(std::move(staged)),
+        request_(&request),
+        tools_(tools.for_call(context.origin())),
+        deadline_(context.deadline) {}
 
   SnapshotId snapshot() const { return staged_->id(); }
   Instant deadline() const { return deadline_; }
@@ -49,7 +52,7 @@ class Attempt {
     if (!job_ && !under_metric_ && !is_placeable(*request_, *staged_)) {
       hinted_ = std::make_unique<In>(*request_);
       request_ = hinted_.get();
-      const Result<> has_roads = co_await make_placeable(*hinted_, *staged_, tools_.replicas, deadline_);
+      const Result<> has_roads = co_await make_placeable(*hinted_, *staged_, tools_, deadline_);
       if (!has_roads) co_return Solved{tl::in_place, error_of(has_roads)};
     }
     if constexpr (ChoosesCosts<In>) {
@@ -63,7 +66,7 @@ class Attempt {
       job_ = std::make_unique<OwnJob>(job_for(*staged_, *request_));
       if (job_->solve_here(staged_->costs, tools_.search)) co_return Solved{tl::in_place, reply_of(*job_)};
     }
-    AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline_};
+    AcrossRegions regions{*staged_, tools_.search, tools_.replicas, tools_.origin, deadline_};
     const Result<> solved = co_await job_->solve(regions);
     if (!solved) co_return Solved{tl::unexpect, solved.error()};
     co_return Solved{tl::in_place, reply_of(*job_)};

@@ -216,8 +216,9 @@ void BatchJob::send_share(ByRegion parts, Instant deadline) {
   share.set_region(quietest.value);
   share.set_bulk(client::is_bulk(request_));
   for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
-  shares_.push_back({std::move(parts), std::move(calls),
-                     ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, deadline)});
+  shares_.push_back(
+      {std::move(parts), std::move(calls),
+       ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, for_pieces_.origin(), deadline)});
 }
 
 void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline) {

@@ -7,7 +7,8 @@
 namespace kestrel::query {
 namespace {
 
-// The line is losing for this long after the second of two losses that were no further apart.
+// The line is losing for this long after the second of two losses that were no further apart. It is overloaded
+// for this long after it was full.
 constexpr Duration kLossRemembered = 1s;
 
 }  // namespace
@@ -19,8 +20,10 @@ void BulkQueue::add_thread(net::Loop& loop) {
 
 bool BulkQueue::goes_before(const Waiting& one, const Waiting& other, Instant now) const {
   if (one.account->used != other.account->used) return one.account->used < other.account->used;
+  const bool is_overloaded = now < overloaded_until_;
+  if (is_overloaded && (one.gives_way_for == 0s) != (other.gives_way_for == 0s)) return one.gives_way_for == 0s;
   const Duration later_by = one.since - other.since;
-  return (now < losing_until_ ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
+  return (is_overloaded || now < losing_until_ ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
 }
 
 BulkQueue::Waiting BulkQueue::take(std::vector<Waiting>::iterator call) {
@@ -50,6 +53,7 @@ void BulkQueue::add(const Context& context, Duration gives_way_for, Work work) {
   line_.push_back({context, now, gives_way_for, std::move(work), &account});
   if (is_full) {
     const Waiting last = take_last_of_greediest(now);
+    overloaded_until_ = now + kLossRemembered;
     lock.unlock();
     return last.work(
         tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});

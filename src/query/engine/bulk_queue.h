@@ -16,6 +16,10 @@ namespace kestrel::query {
 // of its own, so cheap calls pass dear ones and yet every call's turn comes. A call whose time is up or whose caller
 // has gone is not run. While that keeps happening the newest goes first, since each call would otherwise start just
 // before it is given up.
+//
+// Once the line has been full it is *overloaded*, and some calls will never run. Those that give way to none, as
+// batches of matching calls, then pass all others. The newest goes first here too, so a round that has gone stale is
+// what makes room for the next.
 class BulkQueue {
  public:
   // Gets the index of the loop that it runs on, or the reason why it is refused.
@@ -55,6 +59,7 @@ class BulkQueue {
   std::map<const net::Caller*, FairTime::Account> accounts_;
   Instant last_loss_ = Instant::min();
   Instant losing_until_ = Instant::min();
+  Instant overloaded_until_ = Instant::min();
   // The last has the warmest cache.
   std::vector<size_t> idle_;
 };

@@ -12,6 +12,10 @@ namespace {
 // Reading and refusing would otherwise take all the time. Calls that gather meanwhile share reads and writes.
 constexpr int kSliceToReading = 3;
 constexpr Duration kLongestSliceWhenBehind = 15ms;
+// A call that is passed on waits out a slice three times, and a balancer gives it 80 ms. So slices are short until this
+// long after the last matching call of a caller whose own are not too many.
+constexpr Duration kLongestSliceBesideMatching = 3ms;
+constexpr Duration kMatchingExpectedFor = 250ms;
 // Reading that takes longer is mostly matching calls, which need the time.
 constexpr Duration kLongReading = 50ms;
 constexpr int kMatchingToOrdinary = 32;
@@ -68,6 +72,7 @@ bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgenc
   net::Restraints& restraints = session.restraints;
   const bool is_urgent = urgency >= Urgency::kMatching;
   has_unsent_matching_ |= is_urgent;
+  if (urgency == Urgency::kMatching) lines.last_matching_arrival = now;
   has_unread_matching_ |= urgency == Urgency::kMatching && restraints.has_more_to_read;
   const bool is_shared = note_caller_of(restraints, lines.caller, now) && session.is_http2;
   const bool may_be_held_back = !is_urgent || (urgency == Urgency::kMatching && lines.matching.is_overloaded());
@@ -94,7 +99,8 @@ bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgenc
 bool CallQueue::has_room_for(Lines& lines, const net::Session& session, Urgency urgency) const {
   if (urgency == Urgency::kBulk) return !is_overloaded_for(lines.caller);
   const CallLine& line = lines.of(urgency);
-  if (urgency == Urgency::kExempt || !line.is_overloaded() || session.carries_one_call_at_a_time()) return true;
+  if (urgency == Urgency::kExempt || urgency == Urgency::kPiece) return true;
+  if (!line.is_overloaded() || session.carries_one_call_at_a_time()) return true;
   return !lines.channels.is_next_trip_stale(session.restraints) && line.has_room_to_share();
 }
 
@@ -193,11 +199,20 @@ void CallQueue::end_turn() {
   send_if_due(slice_end_);
 }
 
+Duration CallQueue::longest_slice(Instant now) const {
+  const bool expects_matching = any_lines([&](const Lines& lines) {
+    return lines.matching.is_calm() && now - lines.last_matching_arrival < kMatchingExpectedFor;
+  });
+  return expects_matching ? kLongestSliceBesideMatching : kLongestSliceWhenBehind;
+}
+
 // A line that is not calm gives way to reading, since the calls in the sockets are newer than any that it has. A calm
 // one does not, as those may be another caller's flood.
 CallQueue::Slice CallQueue::matching_slice(Duration reading, bool is_round_over, Instant now) {
-  const Duration whole = std::clamp(kSliceToReading * reading, kMatchingSlice, kLongestSliceWhenBehind);
-  if (is_round_over || !any_lines([](const Lines& lines) { return !lines.matching.is_calm(); })) {
+  const bool is_calm = !any_lines([](const Lines& lines) { return !lines.matching.is_calm(); });
+  const Duration whole =
+      std::clamp(kSliceToReading * reading, kMatchingSlice, is_calm ? kLongestSliceWhenBehind : longest_slice(now));
+  if (is_round_over || is_calm) {
     owed_to_matching_ = whole;
   } else {
     owed_to_matching_ = std::min(owed_to_matching_ + std::max(reading, kSlice) / kSliceToReading, kMatchingSlice);
@@ -209,7 +224,7 @@ CallQueue::Slice CallQueue::matching_slice(Duration reading, bool is_round_over,
 Duration CallQueue::ordinary_slice(const Round& round, size_t reads, Instant now) const {
   const bool gathers = round.calls > reads && round.reading < kLongReading &&
                        any_lines([now](const Lines& lines) { return lines.ordinary.is_behind(now); });
-  return gathers ? std::clamp(kSliceToReading * round.reading, kSlice, kLongestSliceWhenBehind)
+  return gathers ? std::clamp(kSliceToReading * round.reading, kSlice, longest_slice(now))
                  : std::clamp(round.reading, kSlice, kLongestSlice);
 }
 

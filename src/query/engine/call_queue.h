@@ -70,6 +70,7 @@ class CallQueue {
     net::Channels channels;
     // How long a call that may be held back waits at present, in its socket and here.
     Duration wait{};
+    Instant last_matching_arrival;
     Instant last_matching_refusal;
     Instant last_arrival;
     bool is_active = false;
@@ -108,6 +109,7 @@ class CallQueue {
   void review_lines(Instant now);
   void start_turn(Instant now);
   void end_turn();
+  Duration longest_slice(Instant now) const;
   Slice matching_slice(Duration reading, bool is_round_over, Instant now);
   Duration ordinary_slice(const Round& round, size_t reads, Instant now) const;
   // Gives the line that has the next turn in the slice, and its caller's lines. Gives nulls once the slice is over.

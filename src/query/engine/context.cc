@@ -26,6 +26,9 @@ void Context::pass_on_in(net::Headers& passed, bool may_be_gathered) const {
   if (caller->is_named()) passed.add(net::kCallerHeader, caller->name());
   if (headers != nullptr && !may_be_gathered) net::Tracing::copy_ids(*headers, passed);
   if (is_gathered) passed.add(client::kGatheredHeader, "1");
+  // A piece that goes round a cut keeps its rank.
+  if (const auto rank = headers != nullptr && !may_be_gathered ? headers->find(Origin::kHeader) : std::nullopt)
+    passed.add(Origin::kHeader, *rank);
   if (is_part) passed.add(client::kPartHeader, "1");
 }
 

@@ -7,6 +7,7 @@
 
 #include "net/callers.h"
 #include "net/exchange.h"
+#include "query/regions/origin.h"
 #include "query/staging/shelf.h"
 
 namespace kestrel::query {
@@ -16,10 +17,13 @@ enum class Urgency : uint8_t {
   // A body that is too large to be decoded between other calls.
   kBulk,
   kOrdinary,
+  // A piece of another node's call that is no single matching call. It waits with the ordinary ones. But work has been
+  // done on its call, so it is not refused as it comes.
+  kPiece,
   // A call from several sources to one target, or a batch of them.
   kMatching,
-  // It never waits on the thread that read it: a piece of a call that another node has admitted, or a large body of
-  // matching calls, which is only handed to another thread.
+  // It never waits on the thread that read it: a piece of a matching call that another node has admitted, or a large
+  // piece or a large body of matching calls, which is only handed to another thread.
   kExempt,
 };
 
@@ -30,12 +34,15 @@ struct Context : Terms {
   // Adds what another node needs to make the same context, besides the floor and the deadline, which have their own
   // ways to travel. A call that may be gathered with others leaves its ids behind, as they would keep it apart.
   void pass_on_in(net::Headers& passed, bool may_be_gathered) const;
+  Origin origin() const { return {caller, urgency >= Urgency::kMatching && !is_large}; }
   bool has_caller_gone() const { return caller_gone && caller_gone->load(std::memory_order_relaxed); }
 
   // A batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
   bool is_gathered = false;
   // A part of a large batch. However small, it waits with the large calls, so that a burst holds up no single call.
   bool is_part = false;
+  // It has moved to a thread for large calls.
+  bool is_large = false;
   Urgency urgency = Urgency::kOrdinary;
   net::Caller* caller = &net::Caller::unnamed();
   // Those of its request, which lasts until it is answered. May be null.

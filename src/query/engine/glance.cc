@@ -68,6 +68,7 @@ bool is_matching_call(const net::Request& request) {
   if (request.target == client::kPlace.path) return true;
   const bool is_batch = request.target == client::kBatch.path;
   if (!is_batch && request.target != client::kMatrix.path) return false;
+  if (is_batch && Origin::is_urgent_in(request.headers)) return true;
   return request.has_type(net::kProtoType) ? is_matching_in_proto(request.body, is_batch)
                                            : is_matching_in_json(request.body);
 }

@@ -118,7 +118,7 @@ net::Task<Result<>> MetricCall<In, Out>::run_job(Instant deadline) {
   if (!has_roads) co_return has_roads;
   auto job = job_for(view_->staged(), request_);
   if (!job.solve_here(view_->staged().costs, tools_.search)) {
-    AcrossRegions regions{view_->staged(), tools_.search, tools_.replicas, deadline};
+    AcrossRegions regions{view_->staged(), tools_.search, tools_.replicas, tools_.origin, deadline};
     const Result<> solved = co_await job.solve(regions);
     if (!view_->need(regions.inexact_regions())) co_return Result<>{};
     if (!solved) co_return solved;

@@ -282,7 +282,7 @@ class MetricKeeper::Workshop {
     const Instant deadline = std::max(wish.deadline, scope_.now() + kRenewalPatience);
     Result<pb::BorderResponse> reply;
     while (true) {
-      const auto asked = ask_holders(replicas_, {wish.live->map_key, key.region}, kBorder, request, deadline);
+      const auto asked = ask_holders(replicas_, {wish.live->map_key, key.region}, kBorder, request, {}, deadline);
       reply = co_await asked;
       const bool is_ahead = !shelf_.choose(wish.live->id()) && scope_.now() + kStagingPause < deadline;
       if (reply || reply.error().code != Code::kAborted || !is_ahead) break;

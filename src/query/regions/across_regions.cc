@@ -29,9 +29,10 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
 
 }  // namespace
 
-void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Instant deadline,
-                Callback<void(Result<net::Response>)> done) {
+void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Origin origin,
+                Instant deadline, Callback<void(Result<net::Response>)> done) {
   piece.target += fmt::format("?{}.{}{}", site.map_key.value, site.region.value, is_bulk ? kBulkMark : "");
+  origin.name_in(piece.headers);
   replicas.send(client::Destination::holder_of(site.region).on(site.map_key), std::move(piece),
                 {deadline, is_bulk ? net::Lane::kBulk : net::Lane::kQuick, false}, std::move(done));
 }
@@ -65,7 +66,7 @@ net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out
   if (site != kHere && staged_.is_exact(site)) {
     net::Request piece = net::encode_request(method.path, request);
     const bool is_large = is_bulk(request);
-    send_piece(replicas_, {staged_.map_key, site}, std::move(piece), is_large, deadline_,
+    send_piece(replicas_, {staged_.map_key, site}, std::move(piece), is_large, origin_, deadline_,
                [reply, map = map(), request = std::move(request)](const Result<net::Response>& response) {
                  Result<Out> got = net::decode_response<Out>(response);
                  reply.set(got && !fits(map, request, *got) ? misshapen_reply() : std::move(got));

@@ -3,6 +3,7 @@
 
 #include "client/balancer.h"
 #include "query/points.h"
+#include "query/regions/origin.h"
 #include "query/regions/region_work.h"
 
 namespace kestrel::query {
@@ -12,8 +13,9 @@ namespace kestrel::query {
 // tasks must be awaited at once.
 class AcrossRegions {
  public:
-  AcrossRegions(const Staged& staged, overlay::Search& search, client::Balancer& replicas, Instant deadline)
-      : staged_(staged), search_(search), replicas_(replicas), deadline_(deadline) {}
+  AcrossRegions(const Staged& staged, overlay::Search& search, client::Balancer& replicas, Origin origin,
+                Instant deadline)
+      : staged_(staged), search_(search), replicas_(replicas), origin_(origin), deadline_(deadline) {}
 
   // A row for each of the sources' parts, and a column for each of the targets'.
   net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
@@ -59,19 +61,20 @@ class AcrossRegions {
   const Staged& staged_;
   overlay::Search& search_;
   client::Balancer& replicas_;
+  Origin origin_;
   Instant deadline_;
   std::vector<RegionId> inexact_;
 };
 
-void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Instant deadline,
-                Callback<void(Result<net::Response>)> done);
+void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Origin origin,
+                Instant deadline, Callback<void(Result<net::Response>)> done);
 
 // Asks a region's replicas, for one round only: if none has the piece's snapshot, the caller starts again.
 template <typename In, typename Out>
 net::Future<Result<Out>> ask_holders(client::Balancer& replicas, Home site, const net::Method<In, Out>& method,
-                                     const In& piece, Instant deadline) {
+                                     const In& piece, Origin origin, Instant deadline) {
   net::Future<Result<Out>> reply;
-  send_piece(replicas, site, net::encode_request(method.path, piece), is_bulk(piece), deadline,
+  send_piece(replicas, site, net::encode_request(method.path, piece), is_bulk(piece), origin, deadline,
              [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
   return reply;
 }

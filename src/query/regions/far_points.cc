@@ -22,8 +22,8 @@ std::optional<Error> passing_failure(const Result<v1::BatchResponse>& placed) {
 // The points of one call.
 class FarPoints {
  public:
-  FarPoints(const Staged& staged, Profile profile, client::Balancer& replicas, Instant deadline)
-      : staged_(staged), map_(staged.costs.map().of(profile)), replicas_(replicas), deadline_(deadline) {}
+  FarPoints(const Staged& staged, Profile profile, const JobTools& tools, Instant deadline)
+      : staged_(staged), map_(staged.costs.map().of(profile)), tools_(tools), deadline_(deadline) {}
 
   void add(v1::Point& point, Role role) {
     if (RoadsNeeded::are_there(map_, point)) return;
@@ -43,7 +43,7 @@ class FarPoints {
       take_hints(by_region_.at(region), placed);
     }
     const std::function<bool()> ask = [this] { return ask_for_the_rest(); };
-    co_return co_await RoadsNeeded::wait(replicas_.scope(), deadline_, ask);
+    co_return co_await RoadsNeeded::wait(tools_.scope, deadline_, ask);
   }
 
  private:
@@ -63,9 +63,12 @@ class FarPoints {
       if (map_.profile() != Profile::kCar) to_itself.set_profile(std::string{name_of(map_.profile())});
     }
     net::Future<Result<v1::BatchResponse>> reply;
-    replicas_.call(client::Destination::holder_of(region).on(staged_.map_key), client::kBatch, batch,
-                   {deadline_, client::is_bulk(batch) ? net::Lane::kBulk : net::Lane::kQuick, false},
-                   [reply](Result<v1::BatchResponse> placed) { reply.set(std::move(placed)); });
+    net::Request request = net::encode_request(client::kBatch.path, batch);
+    tools_.origin.name_in(request.headers);
+    tools_.replicas.send(
+        client::Destination::holder_of(region).on(staged_.map_key), std::move(request),
+        {deadline_, client::is_bulk(batch) ? net::Lane::kBulk : net::Lane::kQuick, false},
+        [reply](const Result<net::Response>& placed) { reply.set(net::decode_response<v1::BatchResponse>(placed)); });
     return reply;
   }
 
@@ -93,7 +96,7 @@ class FarPoints {
 
   const Staged& staged_;
   const map::Map& map_;
-  client::Balancer& replicas_;
+  const JobTools& tools_;
   const Instant deadline_;
   std::map<RegionId, std::vector<Far>> by_region_;
   std::vector<const v1::Point*> need_roads_;
@@ -121,46 +124,46 @@ bool is_placeable(const v1::NavigateRequest& request, const Staged& staged) {
 }
 
 // No node may have the earlier map any more. The call then goes on in good time, and is answered with `other_map`.
-net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
   constexpr Duration kLongestWait = 1s;
-  const Instant now = replicas.scope().now();
+  const Instant now = tools.scope.now();
   const std::function<bool()> ask = [&] {
     const bool has_points = RoadsNeeded::ask(staged.costs.map(), request);
     return has_roads_to_carry(request, staged) && has_points;
   };
-  std::ignore = co_await RoadsNeeded::wait(replicas.scope(), now + std::min((deadline - now) / 2, kLongestWait), ask);
-  co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
+  std::ignore = co_await RoadsNeeded::wait(tools.scope, now + std::min((deadline - now) / 2, kLongestWait), ask);
+  co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
 }
 
 // Roads that are avoided may move a point, a mixed fleet's pickup is placed in several graphs, and passing a `via`
 // takes the turns there.
-net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
   const bool needs_roads = std::any_of(request.sources().begin(), request.sources().end(), [](const v1::Point& point) {
     return !point.profile().empty() || !point.via().empty();
   });
   if (needs_roads || only_places(request) || !request.avoid().empty())
-    co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
-  FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};
+    co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
+  FarPoints points{staged, CallPoints{request}.profile, tools, deadline};
   for (v1::Point& point : *request.mutable_sources()) points.add(point, Role::kStart);
   for (v1::Point& point : *request.mutable_targets()) points.add(point, Role::kEnd);
   co_return co_await points.make_placeable();
 }
 
-net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
-  FarPoints points{staged, profile_in(request), replicas, deadline};
+  FarPoints points{staged, profile_in(request), tools, deadline};
   for (v1::Point& point : *request.mutable_points()) points.add(point, Role::kStart);
   co_return co_await points.make_placeable();
 }
 
 // Stopping at a waypoint takes the turns there.
-net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
   if (request.points_size() != 2 || !request.avoid().empty())
-    co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
-  FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};
+    co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
+  FarPoints points{staged, CallPoints{request}.profile, tools, deadline};
   points.add(*request.mutable_points(0), Role::kStart);
   points.add(*request.mutable_points(1), Role::kEnd);
   co_return co_await points.make_placeable();

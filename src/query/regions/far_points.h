@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/balancer.h"
+#include "query/job_tools.h"
 #include "query/regions/roads_needed.h"
 #include "query/staging/shelf.h"
 #include "snapshot/format.h"
@@ -35,26 +36,24 @@ net::Task<Result<>> keep_placeable(const Request& request, MapKey before, const 
 }
 
 // Waits until each point has its roads, or has been given a hint in their place. Those change no answer.
-net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline);
-net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::PlaceRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline);
-net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline);
-net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, client::Balancer& replicas,
+net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline);
-net::Task<Result<>> place_far_points(auto& request, const Staged& staged, client::Balancer& replicas,
-                                     Instant deadline) {
-  return RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
+net::Task<Result<>> place_far_points(auto& request, const Staged& staged, const JobTools& tools, Instant deadline) {
+  return RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
 }
 
 // Waits until a job for the request can be made without waiting for the map. Borrows its arguments.
 template <typename Request>
-net::Task<Result<>> make_placeable(Request& request, const Staged& staged, client::Balancer& replicas,
-                                   Instant deadline) {
-  const Result<> placed = co_await place_far_points(request, staged, replicas, deadline);
+net::Task<Result<>> make_placeable(Request& request, const Staged& staged, const JobTools& tools, Instant deadline) {
+  const Result<> placed = co_await place_far_points(request, staged, tools, deadline);
   if (!placed) co_return placed;
-  co_return co_await keep_placeable(request, staged.map_key, staged, replicas.scope(), deadline);
+  co_return co_await keep_placeable(request, staged.map_key, staged, tools.scope, deadline);
 }
 
 }  // namespace kestrel::query
