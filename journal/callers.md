@@ -89,6 +89,6 @@ So shares and overload hold through HAProxy only while it has cores to spare.
 
 ## Not done
 
-- Pushes are not shared out. The pieces that other nodes work on [have been since](ranks-across-nodes.md), but for those of single matching calls.
+- Pushes are not shared out. The pieces that other nodes work on [have been since](ranks-across-nodes.md).
 - The budgets for large requests and unread answers are still common. A named caller has only a reserve of 16 MiB for whole requests.
 - A call that is passed on reports the other node's queue as work.

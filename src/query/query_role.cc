@@ -163,8 +163,11 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
 // A piece of another node's call has been admitted there, so it is refused only from a line that is far behind.
 template <typename In, typename Out, typename F>
 void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
-  const bool yields = !is_bulk(call.request()) && Origin::yields_in(call.exchange().request().headers);
-  Context context = Context::of(call.exchange(), yields ? Urgency::kPiece : Urgency::kExempt);
+  Context context = Context::of(call.exchange(), Urgency::kExempt);
+  if (!is_bulk(call.request())) {
+    if (context.caller->is_greedy(context.arrived)) context.urgency = Urgency::kMatching;
+    if (Origin::yields_in(*context.headers)) context.urgency = Urgency::kPiece;
+  }
   context.home = home;
   admit(call.exchange(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
     if (!start) return call.reply(error_of(start));

@@ -240,7 +240,11 @@ std::pair<CallQueue::Lines*, CallLine*> CallQueue::next_in(const Slice& slice, I
     if (lowest == nullptr || lines->account.used < lowest->account.used) lowest = lines;
     CallLine& line = is_for_matching && !lines->matching.is_empty() ? lines->matching : lines->ordinary;
     if (line.is_empty() || (next.first != nullptr && next.first->account.used <= lines->account.used)) continue;
-    if (now < (line.is_calm() ? slice.calm_end : slice.end) ||
+    // Giving way to reading would hand its time to the flood of a caller with a smaller share.
+    const auto is_lesser_flood = [lines](const Lines& other) {
+      return other.caller.share() < lines->caller.share() && other.is_pressing();
+    };
+    if (now < (line.is_calm() || any_lines(is_lesser_flood) ? slice.calm_end : slice.end) ||
         (now < slice.end_of_refusals && line.is_refusal_due(now)))
       next = {lines, &line};
   }
