@@ -118,11 +118,14 @@ class SameAnswers(ClusterTest):
             self.check_each_metric(each)
 
     def test_4_places_and_hints_of_the_last_map_are_not_used_on_the_next(self):
-        call = self.fleet(4)
+        call = self.fleet(4, ["car"], drivers=100)
         hinted = self.with_hints(call)
         self.check(call)
         next_map, last = self.folder / "next.map", self.call("Matrix", call)["snapshot"]["map"]
-        succeed("map", "build", self.osm, "--out", next_map, "--region-segments", 5000, *self.build_flags)
+        # Other roads, as the same ones would keep their numbers.
+        osm = self.folder / "next.osm.pbf"
+        succeed("map", "generate", "--segments", 13000, "--seed", 5, "--lanes", "--out", osm)
+        succeed("map", "build", osm, "--out", next_map, "--region-segments", self.region_segments, *self.build_flags)
         succeed("map", "stage", next_map, "--url", self.url)
         succeed("map", "switch", "--url", self.url)
         wait_for("the map", lambda: all(self.call("Matrix", call, url)["snapshot"]["map"] != last for url in self.urls))
