@@ -27,6 +27,7 @@ async function main([configFile, recordFile]) {
   for (const algorithm of ALGORITHMS) {
     const config = JSON.parse(fs.readFileSync(configFile));
     config.thor.source_to_target_algorithm = algorithm;
+    config.logging = {type: ''};
     const actor = new Actor(JSON.stringify(config));
     // The first pass loads its tiles.
     await answerAll(actor, calls);

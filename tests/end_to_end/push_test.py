@@ -70,11 +70,11 @@ class PushTest(unittest.TestCase):
         push.stdin.flush()
         while "Ignoring the columns" not in (line := push.stderr.readline()):
             self.assertIn("trying again", line)
-        third.kill()
-        third.wait()
+        # Both go first, as a majority would rebuild the blank node as its own member before `init` reached it.
+        for node in second, third:
+            node.kill()
+            node.wait()
         self.start_ingest_nodes("b", [self.port + 2])
-        second.kill()
-        second.wait()
         self.assertEqual(push.communicate(self.row(), timeout=PATIENCE_S)[0], "")
         self.assertEqual(push.returncode, 3)
 

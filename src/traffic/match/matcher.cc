@@ -170,7 +170,7 @@ void Track::keep(Keeper& keeper) {
   is_halting = flags[3] != 0;
 }
 
-bool Matcher::Parting::was_alone() const {
+bool Parting::was_alone() const {
   return unix_ms == known.times.gap_until_unix_ms && unix_ms - known.times.gap_from_unix_ms > kLongestMoveMs;
 }
 
@@ -184,7 +184,7 @@ KnownDriver Matcher::known_of(const Track& track) const {
           .facing = track.trace.motion().speed_m_s() < kHaltingSpeed ? facing_of(graph_, track) : uint8_t{0}};
 }
 
-std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) const {
+std::optional<Parting> Matcher::parting_of(const Track& track) const {
   if (!track.is_on_road()) return std::nullopt;
   return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_at(track), track.placed_at()};
 }
@@ -334,7 +334,7 @@ void Matcher::keep(Keeper& keeper, Stamp now) {
   });
 }
 
-std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
+std::optional<Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
   std::optional<Parting> parting = parting_of(track);
   if (const auto dropped = partings_.find(track.driver); track.has_recalled && dropped != partings_.end())
     parting = partings_.extract(dropped).mapped();

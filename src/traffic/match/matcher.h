@@ -64,6 +64,23 @@ struct Track {
 };
 static_assert(sizeof(Track) <= 432);
 
+// Where a car was last heard.
+struct Parting {
+  // Whether a gap came before it too.
+  bool was_alone() const;
+
+  KnownDriver known;
+  // The piece is not valid if it was on no road, or another owner heard it.
+  Spot spot;
+  int64_t unix_ms = 0;
+  // Whether its sender's clock has jumped since.
+  bool has_jumped = false;
+  // When it was last heard, if its silence may mean that it stands. Else 0.
+  Stamp halted_at;
+  // As in its track.
+  Stamp placed_at;
+};
+
 // Follows drivers along the roads, one fix at a time, and reports what they did.
 // Borrows the graph. Holds scratch space: use one per thread.
 class Matcher {
@@ -118,23 +135,6 @@ class Matcher {
   void keep(Keeper& keeper, Stamp now);
 
  private:
-  // Where a car was last heard.
-  struct Parting {
-    // Whether a gap came before it too.
-    bool was_alone() const;
-
-    KnownDriver known;
-    // The piece is not valid if it was on no road, or another owner heard it.
-    Spot spot;
-    int64_t unix_ms = 0;
-    // Whether its sender's clock has jumped since.
-    bool has_jumped = false;
-    // When it was last heard, if its silence may mean that it stands. Else 0.
-    Stamp halted_at;
-    // As in its track.
-    Stamp placed_at;
-  };
-
   // Gives a track what is known of its driver from before, at the first fix that is news.
   void recall(Track& track);
   KnownDriver known_of(const Track& track) const;
