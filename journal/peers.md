@@ -1,6 +1,6 @@
 # Beside other engines
 
-These measurements are from before 0.3.0. [The manual](../docs/developing.md#benchmarks) says how to repeat them.
+The [last section](#with-distances-in-0110) is of 0.11.0, and the other measurements are from before 0.3.0. [The manual](../docs/developing.md#benchmarks) says how to repeat them.
 
 On one core, Kestrel answers at least 91 times as many matching calls as OSRM on each map measured, 25 to 74 times as many
 single trips, and 15 to 29 times as many routes. Its 50-to-1 search is 13 to 61 times as fast as RoutingKit's on
@@ -123,3 +123,23 @@ A run has new speeds on every segment, 3,000 matching calls and 6,000 trips, eac
 The command times the first three. RoutingKit is no part of this repository, and was added to the same loop as a fourth
 `Rival`: the turn graph, the order of `dissection_order`, always-infinite arcs filtered out, `-O3 -march=native`, and
 `pin_sources` with `run_to_pinned_sources` for each matching call.
+
+## With distances, in 0.11.0
+
+`bench/beside-osrm` ran with ea3ea773, OSRM 26.4.1 (MLD, built with no link-time optimization) and Valhalla 3.9.2, on three cores of a Xeon VM at a load of 45 to 65. These are calls for each second of CPU time, in three turns.
+
+| Map | Call | OSRM | Valhalla, the better of two algorithms | Kestrel | Kestrel, OSRM's API | Worst ratio to OSRM |
+|---|---|---|---|---|---|---|
+| Porto | Matching | 129, 130, 125 | | 8579, 12692, 13225 | 7457, 7885, 8418 | 66 |
+| | With distances | 127, 124, 139 | 9.7, 8.9, 9.0 | 6853, 8924, 9193 | 5995, 5999, 6448 | 54 |
+| | Single trip | 1516, 1388, 1434 | | 67966, 66690, 71019 | 32488, 32320, 33392 | 45 |
+| | Route | 1332, 1340, 1390 | | 31162, 29579, 29981 | 15031, 14297, 14301 | 22 |
+| 2 M | Matching | 67, 63, 67 | | 7025, 10697, 8957 | 6157, 7470, 6254 | 105 |
+| | With distances | 66, 65, 66 | 3.3, 2.1, 2.8 | 2672, 6592, 2512 | 5593, 6074, 5000 | 38 |
+| | Single trip | 458, 511, 427 | | 68836, 59258, 55489 | 33112, 32194, 29870 | 116 |
+| | Route | 711, 681, 721 | | 28406, 26977, 25370 | 14416, 13797, 13405 | 35 |
+
+No call failed, and 224 sampled answers of Kestrel equalled Dijkstra's. The others' answers were not checked. Valhalla ran in its caller's process, on a sample of the same calls, with its default settings and its own costing.
+Kestrel's own API went through the C++ library, which gathers small calls, so the column with OSRM's API is the like-for-like one.
+
+Each kind ran for only 4 s. Two runs with distances at 2 M are less than half as fast as the others, probably as the region had no [lengths](block-lengths.md) yet. That case has been made cheaper since. The 20 M map was not compared.

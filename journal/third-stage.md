@@ -45,6 +45,8 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 |---|---|
 | Two planted bugs of the leases were no longer caught | Every simulated node kept its vote, so folders and farewells no longer mattered. Nodes with no anchor still rely on both. Those two now run with no kept votes, on the same seeds and limits, and a new test runs the same faults there with no bug |
 | The patch that plants `wiped-node-counts` | Its context had changed |
+| `push_test` stored a probe that it should not have | The test's own race. The old cluster still had a majority, and rebuilt the blank node as its member before `init` reached it. So there was no second cluster, and the probe was rightly stored. Both nodes now go first |
+| clang could not compile the matcher | A nested struct was asked whether it has a default constructor before its class was complete |
 
 A slower pace for the anchor saved 4 GB a day in a small town, but let a power cut hide a restore that lacked 5 s of confirmed batches. It was [taken back](lasting-votes.md).
 
