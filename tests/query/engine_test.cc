@@ -602,6 +602,7 @@ TEST_F(StreetBatch, StartsAgainWholeOnTheNextMapOnceAReplicaHasDroppedTheLast) {
 
 TEST_F(Street, EveryPieceAndShareNamesItsCallerAndIsUrgentOnlyForASmallMatchingCall) {
   cluster.put(at_kmh(1, 36));
+  for (const char mark : std::string{"BCDEFGHIJK"}) *trip.add_sources() = point_at(town.place(mark));
   net::Caller dispatch{"dispatch", 1};
   const auto take_origins = [&] {
     std::set<std::string> origins;
