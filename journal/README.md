@@ -63,7 +63,7 @@ untuned study that came before this code.
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
-| [Busy threads](busy-threads.md), [where the time goes](where-the-time-goes.md) | The floor of a call's transport; the main job at full size, beside its limits |
+| [Busy threads](busy-threads.md), [ranks across nodes](ranks-across-nodes.md), [where the time goes](where-the-time-goes.md) | The floor of a call's transport; overload where nodes ask each other; the main job at full size, beside its limits |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
 | [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
 | [The continent load](continent-load.md), [bursts](bursts.md), [a lost zone](lost-zone.md) | Ten times the mission's calls; the order of large calls; owners' memory and takeovers |

@@ -32,7 +32,7 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 | [Hints and `Place`](sealed-hints.md) | Placing a call by hints takes 13 µs for 50, and a fix 4.2 for 8.3 | The ratios above. Vague trails gained nothing |
 | [Distances](block-lengths.md) | Their search takes half the time | The ratio above. They take 50 bytes a segment for each snapshot |
 | [`via`](via.md), [tours](tours.md) | Built, with `Navigate` in a `Batch`, all of the API in Python, and a dispatcher | Nobody else has tried tours. Vehicles are not begun |
-| [The transport](busy-threads.md) | A long `Place` no longer holds up matching calls | 6.5 and 10 cores at the mission load. An idle cluster still takes 0.12 cores. Calls that fail with no fault are not traced. Shares through a full HAProxy |
+| [The transport](busy-threads.md) | A long `Place` no longer holds up matching calls. On three small nodes, [neither an overload nor a second caller](ranks-across-nodes.md) fails any | 6.5 and 10 cores at the mission load. An idle cluster still takes 0.12 cores. Calls that fail with no fault are not traced. Shares through a full HAProxy |
 | [Departures](forecasts.md) | None of 6,407 matching calls failed at 200 a second, where 53% did. None fails under a kept metric | 0.01% to 0.09% fail at 2,000 a second. A first `avoid` across all of 20 M times out |
 | [Staging](staging-cost.md), [layouts](stored-layouts.md) | An owner's set-up is 13.5 times cheaper | 3 cores at 120 M. A restarted node is ready in 5.6 to 7.2 s, for 12 before and a target of 5 |
 | [Owners](followers.md) | At 4 M, a lost zone adds 2.5 s to ages. At 2 M a switch takes 29 to 35 s. Memory is level from minute 90 of an offline soak | A probe takes 4% more instructions than in 0.9.0. A switch needs 1.4 times the memory. A small town writes about 25 GB a day, and ten acknowledgements a second need at least 7 |

@@ -136,9 +136,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   }
 
   Worker& freest_worker() const {
-    return *std::ranges::min_element(workers_, {}, [](const Worker& one) {
-      return std::pair{!one.has_room(), one.census.connections.load()};
-    });
+    return *std::ranges::min_element(
+        workers_, {}, [](const Worker& one) { return std::pair{!one.has_room(), one.census.connections.load()}; });
   }
 
   bool is_exempt(std::string_view verb, std::string_view path) const {

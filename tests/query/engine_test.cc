@@ -508,8 +508,7 @@ class Street : public testing::Test {
     *trip.add_targets() = point_at(town.place('L'));
   }
   Staged at_kmh(SnapshotId id, double kmh, Duration age = 1s) {
-    return stage(
-        town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
+    return stage(town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
   }
 
   test::Town town{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 6, .leaf_junctions = 2}}};
@@ -1155,8 +1154,7 @@ Result<check::Coverage> verified(const map::Map& map, map::Speed speed, const v1
   if (answer) *call.mutable_route()->mutable_answer() = *answer;
   const check::Arrivals arrivals{map};
   check::Dijkstra dijkstra{arrivals};
-  return check::check_answer(
-      map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
+  return check::check_answer(map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
 }
 
 TEST(Engine, VerifyAgreesWithRoutesThatContinueStraight) {
