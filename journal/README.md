@@ -12,7 +12,7 @@ untuned study that came before this code.
 | [Timed rules](timed-rules.md), [barriers](barriers.md) | Conditions and time zones; waits, bans and closures in a snapshot |
 | [Closures](closures.md), [locales](locales.md) | Bans that depend on no speeds; each place's clock, holidays and driving side |
 | [Cells](cells.md), [regions](regions.md) | How the map is cut, and where sharding stops |
-| [Profiles](profiles.md), [maps in parts](maps-in-parts.md) | A graph for each vehicle, and borrowed speeds; pages that are fetched when read |
+| [Profiles](profiles.md), [maps in parts](maps-in-parts.md), [room for pages](room-for-pages.md) | A graph for each vehicle, and borrowed speeds; pages that are fetched when read, and the memory that labels leave them |
 | [Snapping](snapping.md) | The spatial index, and which road a point gets |
 | [Placing's speed](placing-speed.md), [trails](trails.md), [trips from traces](trips-from-traces.md) | Hints, and no table of junctions; placing by the last fixes; `Match` beside Valhalla |
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |

@@ -21,7 +21,7 @@ class Labelling : public testing::Test {
         demand_->add_sample(RegionId{region}, 2, distances);
     }
     overlay::Costs next = costs;
-    demand_ = keeper.label(next, &costs, map.segments().size(), now_ += period);
+    demand_ = keeper.label(next, &costs, held_segments, now_ += period);
     for (const RegionId region : keeper.chosen()) {
       if (!next.labels[region] && !is_interrupted) keeper.label_region(next, region);
     }
@@ -35,6 +35,7 @@ class Labelling : public testing::Test {
 
   const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
   overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
+  uint64_t held_segments = map.segments().size();
   size_t distances = 0;
   bool is_interrupted = false;
   Duration period = 5s;
@@ -76,6 +77,27 @@ TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
   LabelKeeper tight{(in_use + 3 * one.most_label_bytes()) / kBytesForEachSegment};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
+}
+
+TEST_F(Labelling, LeavesRoomForThePagesOfRegionsThatItDoesNotHold) {
+  const RegionId own{2};
+  for (const RegionId region : map.regions()) {
+    if (region != own) costs.regions[region] = nullptr;
+  }
+  held_segments = map.region(own).segments.size();
+  const overlay::LabelLayout one{costs.regions[own]->shared_layout()};
+  const uint64_t label_bytes = one.bytes() + 2 * one.most_label_bytes();
+  const uint64_t own_bytes = held_segments * (LabelKeeper::kBytesInUse - LabelKeeper::kPageBytes) + label_bytes;
+  const uint64_t page_bytes = map.segments().size() * LabelKeeper::kPageBytes;
+  const auto labelled_in = [&](uint64_t memory) {
+    LabelKeeper keeper{memory / kBytesForEachSegment};
+    stage(keeper, {});
+    return stage(keeper, {{own.value, 1000}});
+  };
+  // The pages get no more than half of the memory, or a small node on a large map could never have labels.
+  const uint64_t enough = own_bytes + std::min(page_bytes, own_bytes);
+  EXPECT_THAT(labelled_in(enough - 4 * kBytesForEachSegment), IsEmpty());
+  EXPECT_THAT(labelled_in(enough + 4 * kBytesForEachSegment), ElementsAre(own.value));
 }
 
 TEST_F(Labelling, HasLengthsOnlyWhileCallsAreMeasured) {

@@ -29,6 +29,20 @@ uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
   return bytes - std::min(held_segments * kBytesInUse, bytes);
 }
 
+// Calls also read the roads of regions that the node does not hold, in time nearly all of them. A page that labels have
+// pushed out stops a serving thread for a read from disk, which costs more than labels save. So the whole map gets
+// room, up to half of the memory. See journal/room-for-pages.md.
+uint64_t LabelKeeper::bytes_for_other_pages(const overlay::Costs& costs) const {
+  const map::Map& map = costs.map();
+  uint64_t all = 0, held = 0;
+  for (const RegionId id : map.regions()) {
+    const uint64_t bytes = map.region(id).segments.size() * kPageBytes;
+    all += bytes;
+    if (costs.regions[id]) held += bytes;
+  }
+  return std::max(held, std::min(all, max_segments_ * kBytesForEachSegment / 2)) - held;
+}
+
 bool LabelKeeper::make_way_for(uint64_t held_segments) {
   uint64_t bytes = 0;
   for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
@@ -43,7 +57,8 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
                                                 uint64_t held_segments, Instant now,
                                                 const std::function<bool()>& is_late, Duration rest) {
   weigh_calls(costs.map(), now, timers::kSnapshotPeriod + rest);
-  chosen_ = choose(costs, spare_bytes(held_segments));
+  const uint64_t spare = spare_bytes(held_segments);
+  chosen_ = choose(costs, spare - std::min(bytes_for_other_pages(costs), spare));
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   for (const RegionId id : chosen_) {
     if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;

@@ -49,9 +49,10 @@ class LabelDemand {
 // as far as the node's memory goes. Use it from one thread at a time.
 class LabelKeeper {
  public:
-  // What a held segment takes on a continent, with 150 for the pages of its map and of the roads round its region.
-  // Labels may have all the rest until a map switch begins.
+  // What a held segment takes on a continent. Labels may have the rest, less the pages of other regions.
   static constexpr uint64_t kBytesInUse = 340;
+  // The part of that which is for the pages of its map and of the roads round its region.
+  static constexpr uint64_t kPageBytes = 150;
 
   // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
   explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}
@@ -91,6 +92,7 @@ class LabelKeeper {
   };
 
   uint64_t spare_bytes(uint64_t held_segments) const;
+  uint64_t bytes_for_other_pages(const overlay::Costs& costs) const;
   void weigh_calls(const map::Map& map, Instant now, Duration period);
   std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
