@@ -111,3 +111,97 @@ drop batches that are too old to matter; and let followers, copies and moves res
 
 The first run's findings were worked on at once. **What do the same 96 cores carry now, how many carry all of it, and do the faults still break it?** Stock clients learn their URLs at the start,
 so the run begins with fifteen query machines and the whole load, and six of them are then stopped. That is also the scale-down. One fleet drives throughout, and its finishing drivers now have a `via`.
+
+## The second run
+
+It lasted 30 minutes, with all probes, on 215b75f6. From the 18th minute the query nodes were restarted as a72b61ef, with `--max-segments 56000000`. Later changes to overload, memory and bursts were not in it.
+**These machines were Zen 4, and their hosts took 9% of the query machines' time and up to half of one caller's. With `via` too, the two runs cannot rank the two programs.** That caller is left out of the percentiles in the next table.
+Some shards began a second late, so a third of the rounds' batches came between the others, which is gentler than planned.
+
+| Query machines | Share of the calls; of `Place` | Their cores | Matching median; p99, ms | Single matching calls that failed |
+|---|---|---|---|---|
+| 15, just started | 25% and then 50%; all | 85 | | **23% and then 57%** |
+| 15 | 25%; 25% | 42 | 6.4; 51 | 7 of 325,000 |
+| 15, doubled within 10 s | 50%; 50% | 82 | 85; over 1% failed | **15%** |
+| 15 to 9, three at a time | 20%; 20% | 25 to 47 | 5.9; 53 | 18 of 520,000 |
+| **9** | **20%; 20%** | **32** | **6.6; 57** | **61 of 728,000** |
+| 9 | 35%; 35% | 53 | 143; over 1% failed | **22%** |
+| 9 | 50%; none | 49 | 240; over 1% failed | **39%** |
+| 9 | 1%; all | 37 | 21; 266 | 2.6%, and **90% of `Place`** |
+| 9, afterwards, with no `via` | 50%; none | 38 | 8.5; 83 | 13 of 780,000 |
+
+**The 96 cores carried a fifth of the load, with no room for a fault, and 144 carried a quarter but not a half. No size that was tried carries all of it.** At a fifth's cost the calls alone would keep 120 cores busy.
+The last row is the first run's step again. It took 38 cores for 29, and the traffic nodes, whose work had become cheaper on one machine, took 14 for 13. So these machines were perhaps a quarter slower, and no gain on the query nodes shows.
+
+### The time beside the limit
+
+| At a fifth of the calls and of `Place`, for 140 s | Measured | The limit, counted as before |
+|---|---|---|
+| A matching call: median; p99 | 7.0; 60 ms | 2.9; 17 ms |
+| A round's batch at p99 | 565 ms | 13 ms |
+| A snapshot, until it answers | 7.7 s | 2.2 s |
+| Query cores for calls | 24 | 1.6, with 2 µs for each fix placed |
+
+| Single matching call, ms | Median | p90 | p99 | Last | Mean up to p90 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|
+| The caller's own lateness | 0.15 | 0.65 | 3.5 | 37 | 0.29 | 0.7 |
+| Earlier tries | 0 | 0 | 0 | 161 | 0 | 39 |
+| Network, and the caller's reading | 3.7 | 10 | 25 | 73 | 4.4 | 13 |
+| The node's queue | 0.04 | 0.13 | 13 | 66 | 0.12 | 7.4 |
+| Work | 0.25 | 1.0 | 4.2 | 76 | 0.46 | 8.0 |
+| Hop, which 47% took | 0 | 9.2 | 33 | 124 | 2.3 | 23 |
+| **All** | **7.0** | **21** | **60** | 286 | 7.5 | 91 |
+| A batch of a round | 150 | 334 | 565 | 1,311 | 140 | 696 |
+
+| Seconds from the round's start, in the median snapshot | Half of the machines | 90% | The last | The last, at worst | The last was |
+|---|---|---|---|---|---|
+| Sealed | 4.2 | 4.6 | 4.6 | 5.0 | One machine in 52% of rounds |
+| Committed | 3.4 | 3.7 | 3.7 | 4.1 | Always the machine that had built the map most slowly |
+| Staged | 7.8 | 7.8 | 7.8 | 10 | One machine in 35% |
+| Switched | 7.6 | 7.7 | 7.7 | 10 | Any |
+
+| Cores | Nine query machines, of 72 | Three ingest and traffic machines, of 24 |
+|---|---|---|
+| Computing | 27: serving 11, batches 5.4, `Place` and matrices 2.9, staging 6.4 | 14: owners 6.9, followers 3.8, ingest 2.0 |
+| In the kernel for the nodes | 5.2 | 2.3 |
+| Sending: the tunnel | 6.7 | 1.8 |
+| Waiting for a disk | 0.4, for 8,400 pages of the map a second | 0.3, for 6,400 |
+| Taken by the host | 6.5 | 0.7 |
+| Idle | 26 | 4.8 |
+| Threads that were ready, and waited for a core | Serving 6.3, batches 7.5, `Place` 4.7, staging 11 | Owners 9.3, followers 6.5, ingest 4.9 |
+
+Of the slowest 1%, 45% had waited 80 ms for an earlier try, 65% took a hop, and 43% were due in the first fifth of a round's period. The period of snapshots never grew: there were 29 in those 140 s. Ages were 20 to 38 s.
+
+### Its faults
+
+These were at a fifth of the load. None of 516 sampled answers differed from Dijkstra's, but only 58 of those were matching calls, and 30 had a `via`. No answer went back, and none was degraded after the first 70 s. The jam's time was lost, as the tool was ended before its summary.
+
+| Fault | Result |
+|---|---|
+| The query nodes restart, a whole zone at a time | **10% of single matching calls failed,** and ages reached 121 s. Each zone was away for 45 s. In the first run, with one node at a time, one call failed |
+| A zone is cut off for 70 s | **11% failed.** Regions without a follower took 10 to 38 s to restore, and ingest nodes adopted some. **Most pushes were refused for two minutes, mostly after the zone was back, and ages reached 203 s** |
+| A second caller offers 0.4 continents for 40 s | **17% of the first one's failed** |
+| Every node stalls for 1 s | 5,200 failed, of which 98% of those sampled ended within 2 s |
+| The leader and a traffic node restart | About 45 failed in 100 s, as in calm. The traffic node again took 53 s to stop |
+| All drivers jump | **Mended:** no push was refused, and ages reached 70 s |
+
+For 40 s each, the threads for batches and `Place` had nice 5 as usual, nice 12, and the idle class. The matching p99 was 87, 92 and 83 ms, and a round's 648, 814 and 2,941 ms. So lowering them, as the first run had suggested, does not help.
+
+### What stands in the way
+
+1. **Memory.** Query nodes took 17 to 21 GB, and up to 27 in an overload. The map's pages were then pushed out, and came back 4 KiB at a time: up to 166,000 faults a second, on the threads that serve. With the lower `--max-segments` they still took 15 to 22 GB.
+2. **Every node fetched 10 to 13 GB of the map's 14,** and wrote that twice, at up to 1.5 GB/s in all. That filled the disks. Which calls asked for it was not found. A matrix with `via` fetches its roads where others ask a replica, so it is the first suspect.
+3. **Regions never came to rest.** Nodes' holdings changed 10 to 36 times in every minute, also under an even load and while all were full. A hot region had 13 copies, and staging took 8 to 13 cores.
+4. **`via` doubles a matching call.** With 18% of drivers finishing, one busy machine took 359, 351 and 365 µs, against 161, 160 and 182 without, in turn on 2 M segments.
+5. **An overload feeds itself.** Tries that are given up after 80 ms are sent again, and fewer calls are answered than at a lower load. Those are the shipped balancers' rules, without their cap on retries, so the tool is harsher than they are.
+6. **Three traffic machines have no room for a zone's loss,** as they are 80% busy in calm.
+
+## Routine changes on one machine
+
+`bench/routine_changes` ran once each on 2 M segments and three cores, beside builds that kept the machine's load average over 100. That is a sixtieth of the size, not the quarter that was planned. No sampled answer differed.
+
+| Change | Result |
+|---|---|
+| The calls double within 10 s, to 1.2% of the load | No call failed |
+| One of three query nodes stops | 53 matching calls failed. In 35 the tool had gone back to the stopped node when the others were late, which has been mended. It was not run again |
+| An upgrade from 0.10.0 at 2% of the load, with no `Place` | No call failed in the 112 s that it took. Four matching calls were degraded, and one was 62 s old; their reasons were not read |
