@@ -37,6 +37,7 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 | [Staging](staging-cost.md), [layouts](stored-layouts.md) | An owner's set-up is 13.5 times cheaper | 3 cores at 120 M. A restarted node is ready in 5.6 to 7.2 s, for 12 before and a target of 5 |
 | [Owners](followers.md) | At 4 M, a lost zone adds 2.5 s to ages. At 2 M a switch takes 29 to 35 s. Memory is level from minute 90 of an offline soak | A probe takes 4% more instructions than in 0.9.0. A switch needs 1.4 times the memory. A small town writes about 25 GB a day, and ten acknowledgements a second need at least 7 |
 | [Votes](lasting-votes.md) | They outlast a restart, and the lending of grants is gone | Query nodes keep theirs only with an anchor, which the units and the chart do not give them. The ledger has about 420 seeds, not thousands |
+| [The platform's load](where-the-time-goes.md) | It ran twice at 120 M segments. None of 848 sampled answers differed from Dijkstra's in its time | 96 cores carry a fifth of it. Its p99, rounds, failures and ages all miss. No map switch was run, and no size that carries all |
 | The mirror | | Not begun |
 
 ## What the whole showed
@@ -51,3 +52,17 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 A slower pace for the anchor saved 4 GB a day in a small town, but let a power cut hide a restore that lacked 5 s of confirmed batches. It was [taken back](lasting-votes.md).
 
 The promises' runs now give query nodes anchors, as `kestrel up` does. So they say nothing of votes under the chart's defaults.
+
+## Tests that check less than before, or were not seen to fail
+
+- `ABannedTurnNeverMakesALayoutLarger` counts only the forks' bytes. `kept_members_test` exempts four more members, which are scratch.
+- Many new tests of layouts, the period, tours and the load tool were not run without their change.
+- The ranking of pieces across nodes has five tests, but its slices of 3 ms and its rule for a smaller share's flood have none.
+- Tours, the ranks across nodes and the room for pages have had no tester but their author.
+
+## Next
+
+1. Memory at 120 M: find what takes 7 GB beyond the plan, and which calls fetch the whole map. Stop regions from moving while all nodes are busy. Then run again, on machines like the first run's.
+2. The plain search, by kept exits and sorted batches. A `via` that costs less than ten drivers.
+3. Anchors for query nodes in the units and the chart, thousands of seeds of the ledger, and strict runs of the promises.
+4. `verify` does not check a matrix's distances. `members set` signs with the secret itself.
