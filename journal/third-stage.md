@@ -44,10 +44,11 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 
 | Failure | Cause |
 |---|---|
-| Two planted bugs of the leases were no longer caught | Every simulated node kept its vote, so folders and farewells no longer mattered. Nodes with no anchor still rely on both. Those two now run with no kept votes, on the same seeds and limits, and a new test runs the same faults there with no bug |
+| Two planted bugs of the leases were no longer caught | Every simulated node kept its vote, so folders and farewells no longer mattered. Nodes with no anchor still rely on both. Those two now run with no kept votes, on the same seeds and limits, and four new tests run the faults there with no bug |
 | The patch that plants `wiped-node-counts` | Its context had changed |
 | `push_test` stored a probe that it should not have | The test's own race. The old cluster still had a majority, and rebuilt the blank node as its member before `init` reached it. So there was no second cluster, and the probe was rightly stored. Both nodes now go first |
 | clang could not compile the matcher | A nested struct was asked whether it has a default constructor before its class was complete |
+| `members set` waited for the wrong map in `ingest_disks_test` | A real fault, and an old one. A folder with a map's name stopped its node from fetching any map. The test had passed only as the awaited ids happened to sort its own first, and layouts changed the ids. The test is unchanged |
 
 A slower pace for the anchor saved 4 GB a day in a small town, but let a power cut hide a restore that lacked 5 s of confirmed batches. It was [taken back](lasting-votes.md).
 
@@ -55,10 +56,19 @@ The promises' runs now give query nodes anchors, as `kestrel up` does. So they s
 
 ## Tests that check less than before, or were not seen to fail
 
-- `ABannedTurnNeverMakesALayoutLarger` counts only the forks' bytes. `kept_members_test` exempts four more members, which are scratch.
+A second reader went through the 38 test files that lost a line.
+
+- No run of the promises has query nodes without anchors now, and the run with `--metrics` has only departures by forecasts.
+- `ABannedTurnNeverMakesALayoutLarger` counts only the forks' bytes. `kept_members_test` exempts four more members, which are scratch or a cache. `named_callers_test` accepts a `hop` on any call.
 - Many new tests of layouts, the period, tours and the load tool were not run without their change.
 - The ranking of pieces across nodes has five tests, but its slices of 3 ms and its rule for a smaller share's flood have none.
 - Tours, the ranks across nodes and the room for pages have had no tester but their author.
+
+## What is promised less than before
+
+- On large maps, answers are up to 10 s older in calm, and a leader that stops while it rests is replaced in 20 s, not 15. Departures there lag by up to 65 s, and can stay degraded for as long after an outage.
+- An anchor of a query node must never be restored.
+- A vendor's file from before a full restart is no longer degraded once senders have been heard.
 
 ## Next
 

@@ -243,6 +243,8 @@ void MapFolder::keep_only(const std::set<std::string>& map_ids,
                           const std::function<bool(const std::string&)>& has_snapshots) {
   for (const auto& [id, arrived] : maps_in(folder_)) {
     const fs::path file = file_of(id);
+    // A folder with a map's name can be neither read nor removed, and must hold up no other map.
+    if (fs::is_directory(file)) continue;
     const bool keeps_file = has_snapshots(id) && room_wanted() == 0;
     if (keeps_file && !reader_of(id)) open_reader(id);
     if (may_be_needed(id, map_ids.contains(id), arrived) || id == library_.initial().id()) continue;

@@ -367,6 +367,23 @@ TEST_P(ServiceUnderFaults, NoSnapshotGoesBackOrStaysDuringAnUpgrade) {
   });
 }
 
+TEST_P(ServiceUnderFaults, NorIfTheyPileUpWhereNodesKeepNoVote) {
+  expect_no_fault(
+      [](uint64_t seed) { return FaultRun(seed, {.calm = 0s, .votes = VotesKept::kByNone}).play_without_relief(); });
+}
+
+TEST_P(ServiceUnderFaults, NorInLongCutsWhereNodesKeepNoVote) {
+  expect_no_fault(
+      [](uint64_t seed) { return FaultRun(seed, {.is_small = true, .votes = VotesKept::kByNone}).play_long_cuts(); });
+}
+
+TEST_P(ServiceUnderFaults, NorInAnUpgradeWhereQueryNodesKeepNoVote) {
+  expect_no_fault([](uint64_t seed) {
+    FaultRun run{seed, {.is_small = true, .begins_as_old_release = true, .votes = VotesKept::kByIngestNodes}};
+    return seed % 7 < 3 ? run.play_long_cuts() : run.play();
+  });
+}
+
 class PlantedServiceBug : public testing::TestWithParam<ServiceBug> {};
 INSTANTIATE_TEST_SUITE_P(, PlantedServiceBug,
                          testing::Values(ServiceBug::kLeaseIgnored, ServiceBug::kServedEarly,
