@@ -1,7 +1,7 @@
 # The third stage of 0.11.0
 
 This file has the stage's targets, what the tests of the whole found, and what comes next. [Where the time goes](where-the-time-goes.md) has the runs at full size.
-Apart from those and the next table, the figures are from 32 cores at a load of 50 to 150, and many are single runs.
+Apart from those and the next two tables, the figures are from 32 cores at a load of 50 to 150, and many are single runs.
 
 ## The CPU of a call
 
@@ -24,6 +24,20 @@ So whether the lengths repay their staging at this rate of calls is not shown he
 
 What stands in the way: the search is 55% of a call with hints, and [the kernel takes 11 to 20 µs](busy-threads.md#the-floor). The plain search had [two attempts](block-lengths.md), and neither gained on these drivers.
 Kept exits and sorted batches, which gained a fifth in prototypes, were not built.
+
+## The mission load on one machine
+
+773cd518 and b741e026 took three turns of 30 s with `bench/one_machine`, at 20 M segments on 32 cores that ran nothing else. No sampled answer differed from Dijkstra's.
+
+| Callers | Release | Busy cores (targets 6.5 and 10) | Matching p99 in the worst 10 s, ms | The echo's | Failed calls |
+|---|---|---|---|---|---|
+| The library | 0.10.0 | 10.6, 10.1, 9.4 | 6.3, 6.5, 2.9 | 3.5, 4.0, 2.9 | None |
+| | Now | 10.0, 10.1, 9.8 | 4.8, 4.5, 3.6 | 2.8, 3.6, 3.2 | None |
+| 1,000 HTTP/1.1 clients | 0.10.0 | 14.6, 14.9 | 7.2, 13.0 | 3.3, 5.5 | None; 4,405 trips and routes |
+| | Now | 15.8, 16.3, 15.3 | 8.3, 8.0, 7.9 | 4.0, 4.0, 3.8 | None |
+
+**Nothing was gained here, and HTTP callers cost about 7% more.** This load has only plain calls. The old release's worse p99s came in the runs in which the host took most.
+Its third run with HTTP is missing, as `one_machine` fails if a thread ends while it reads that thread's figures.
 
 ## Targets
 
@@ -48,6 +62,7 @@ Kept exits and sorted batches, which gained a fifth in prototypes, were not buil
 | The patch that plants `wiped-node-counts` | Its context had changed |
 | `push_test` stored a probe that it should not have | The test's own race. The old cluster still had a majority, and rebuilt the blank node as its member before `init` reached it. So there was no second cluster, and the probe was rightly stored. Both nodes now go first |
 | clang could not compile the matcher | A nested struct was asked whether it has a default constructor before its class was complete |
+| The run with clock steps broke E6 for one point of 8,046 | The oracle's fault. A point 924 m from a bend was 0.05 mm nearer to one piece than to the other, which single precision cannot tell. Each direction of a tie takes its lowest offset, so the two lay 30 cm apart, and the oracle wanted them on one piece. It now allows that only for scores that are equal to that precision |
 | `members set` waited for the wrong map in `ingest_disks_test` | A real fault, and an old one. A folder with a map's name stopped its node from fetching any map. The test had passed only as the awaited ids happened to sort its own first, and layouts changed the ids. The test is unchanged |
 
 A slower pace for the anchor saved 4 GB a day in a small town, but let a power cut hide a restore that lacked 5 s of confirmed batches. It was [taken back](lasting-votes.md).
