@@ -15,32 +15,18 @@ MOTORWAY, RESIDENTIAL, FERRY = 0, 6, 9
 
 def map_file(flags, road_class, leads_on):
     """Two roads that run east for 100 m: a two-way street 8 m north of the equator, and a one-way road 2 m south."""
-    segments = [
-        (0, 1, 0, 0, RESIDENTIAL),
-        (1, 0, 0, AGAINST_POINTS, RESIDENTIAL),
-        (2, 3, 1, flags, road_class),
-    ]
+    segments = [(0, 1, 0, 0, RESIDENTIAL), (1, 0, 0, AGAINST_POINTS, RESIDENTIAL), (2, 3, 1, flags, road_class)]
     points = [(east_m, north_m) for north_m in (8, -2) for east_m in (-25, 75)]
     sections = {
-        2: b"".join(
-            struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments
-        )
-        + bytes(4),
+        2: b"".join(struct.pack("<4IHBB", *each[:3], 10_000, *each[3:], 1) for each in segments) + bytes(4),
         3: struct.pack("<4I", 0, 0, 0, leads_on),
         4: struct.pack("<2I", 0, 0),
-        5: b"".join(
-            struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)
-        ),
-        6: b"".join(
-            struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point))
-            for point in points
-        ),
+        5: b"".join(struct.pack("<q2I", 1, first_point, 0) for first_point in (0, 2, 4)),
+        6: b"".join(struct.pack("<2i", *(round(m * UNITS_PER_M) for m in point)) for point in points),
     }
     header, body = bytearray(b"KESTRMAP\1".ljust(448, b"\0")), b""
     for number, section in sections.items():
-        struct.pack_into(
-            "<2Q", header, 24 + 24 * number, len(header) + len(body), len(section)
-        )
+        struct.pack_into("<2Q", header, 24 + 24 * number, len(header) + len(body), len(section))
         body += section
     return header + body
 
@@ -48,9 +34,7 @@ def map_file(flags, road_class, leads_on):
 def candidates(point, flags=0, road_class=RESIDENTIAL, leads_on=False):
     with tempfile.NamedTemporaryFile(buffering=0) as file:
         file.write(map_file(flags, road_class, leads_on))
-        return score(file.name, [Snap({"lon": 0, "lat": 0, **point}, False, {})])[
-            0
-        ].candidates
+        return score(file.name, [Snap({"lon": 0, "lat": 0, **point}, False, {})])[0].candidates
 
 
 class SnapTest(unittest.TestCase):
@@ -73,42 +57,21 @@ class SnapTest(unittest.TestCase):
         ]:
             with self.subTest(point=point, flags=flags, road_class=road_class):
                 found = candidates(point, flags, road_class)
-                self.assertEqual(
-                    {each.segment: round(each.score_m, 1) for each in found}, scores
-                )
+                self.assertEqual({each.segment: round(each.score_m, 1) for each in found}, scores)
 
     def test_a_driver_under_way_stays_on_an_island_that_has_a_way_out(self):
         for point, segments in [({"heading": 90}, [2]), ({}, [0, 1])]:
-            self.assertEqual(
-                [
-                    each.segment
-                    for each in candidates(point, TINY_ISLAND, leads_on=True)
-                ],
-                segments,
-            )
+            self.assertEqual([each.segment for each in candidates(point, TINY_ISLAND, leads_on=True)], segments)
 
     def test_each_direction_has_its_own_offset_and_side(self):
-        found = [
-            (round(each.share, 2), round(each.right_m))
-            for each in candidates({}, TUNNEL)
-        ]
+        found = [(round(each.share, 2), round(each.right_m)) for each in candidates({}, TUNNEL)]
         self.assertEqual(found, [(0.25, 8), (0.75, -8)])
 
     def test_a_place_near_a_junction_has_its_ways_in_and_out(self):
-        point = {
-            "lon": -22 * UNITS_PER_M / 1e7,
-            "lat": 12 * UNITS_PER_M / 1e7,
-            "heading": 90,
-        }
+        point = {"lon": -22 * UNITS_PER_M / 1e7, "lat": 12 * UNITS_PER_M / 1e7, "heading": 90}
         arms = [Candidate(*arm) for arm in candidates(point)[0].ends[0]]
         found = {
-            arm.segment: (
-                arm.share,
-                round(arm.score_m),
-                round(arm.distance_m),
-                round(arm.right_m),
-            )
-            for arm in arms
+            arm.segment: (arm.share, round(arm.score_m), round(arm.distance_m), round(arm.right_m)) for arm in arms
         }
         self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
 
@@ -116,39 +79,17 @@ class SnapTest(unittest.TestCase):
 def accepted_at_a_bollard(arms, with_hairpin_ban=(), just_short=()):
     """The segments that the rules let a source have alone. An arm is a one-way road: (segment, leads in, penalty)."""
     arms = [
-        Candidate(
-            segment,
-            segment,
-            0,
-            False,
-            False,
-            100,
-            int(leads_in),
-            penalty_m,
-            0,
-            0,
-            original=segment,
-        )
+        Candidate(segment, segment, 0, False, False, 100, int(leads_in), penalty_m, 0, 0, original=segment)
         for segment, leads_in, penalty_m in arms
     ]
-    arms = [
-        arm._replace(has_hairpin_ban=arm.segment in with_hairpin_ban) for arm in arms
-    ]
-    tied = [
-        arm._replace(score_m=0, ends=((), arms) if arm.share else (arms, ()))
-        for arm in arms
-    ]
-    tied = [
-        arm._replace(share=0.99999) if arm.segment in just_short else arm
-        for arm in tied
-    ]
+    arms = [arm._replace(has_hairpin_ban=arm.segment in with_hairpin_ban) for arm in arms]
+    tied = [arm._replace(score_m=0, ends=((), arms) if arm.share else (arms, ())) for arm in arms]
+    tied = [arm._replace(share=0.99999) if arm.segment in just_short else arm for arm in tied]
     # A way in has a turn that no other has, as onto a road that is too unlikely to be listed.
     arms[:] = [arm._replace(turns=(100 + arm.segment,) * arm.share) for arm in arms]
 
     def is_accepted(arm):
-        placed = {
-            "positions": [{"segment": arm.segment, "offset": arm.share * LAST_OFFSET}]
-        }
+        placed = {"positions": [{"segment": arm.segment, "offset": arm.share * LAST_OFFSET}]}
         return not Snap({}, False, placed).take_scores(tied).faults()
 
     return [arm.segment for arm in arms if is_accepted(arm)]
@@ -166,18 +107,10 @@ class TieTest(unittest.TestCase):
                 self.assertEqual(accepted_at_a_bollard(arms), accepted)
 
     def test_a_source_with_no_heading_is_on_a_way_in_with_no_ban_on_a_hairpin(self):
-        self.assertEqual(
-            accepted_at_a_bollard([(2, True, 0), (3, True, 0)], with_hairpin_ban=[2]),
-            [3],
-        )
+        self.assertEqual(accepted_at_a_bollard([(2, True, 0), (3, True, 0)], with_hairpin_ban=[2]), [3])
 
     def test_a_place_a_millimetre_short_of_the_junction_may_win_or_lose(self):
-        self.assertEqual(
-            accepted_at_a_bollard(
-                [(2, True, 0), (3, True, 0), (4, True, 0)], just_short=[2]
-            ),
-            [2, 3],
-        )
+        self.assertEqual(accepted_at_a_bollard([(2, True, 0), (3, True, 0), (4, True, 0)], just_short=[2]), [2, 3])
 
 
 # A two-way street 8 m from the point, a fifth of the way along, and a copy of its first direction.
@@ -187,93 +120,45 @@ COPY = FORWARD._replace(segment=3, is_copy=True)
 WRONG, MISSING = "wrong road", "missing position"
 
 
-def faults(
-    places,
-    roads=(FORWARD, BACKWARD, COPY),
-    is_target=False,
-    stated_m=8,
-    nearer=(),
-    barred=(),
-    **more,
-):
+def faults(places, roads=(FORWARD, BACKWARD, COPY), is_target=False, stated_m=8, nearer=(), barred=(), **more):
     """Of a source, or a pickup at the kerb, that an answer has put on these places."""
-    positions = [
-        {"segment": each.segment, "offset": round(each.share * LAST_OFFSET)}
-        for each in places
-    ]
-    snap = Snap(
-        {"curb": is_target},
-        is_target,
-        {"positions": positions, "distanceM": stated_m},
-        **more,
-    )
+    positions = [{"segment": each.segment, "offset": round(each.share * LAST_OFFSET)} for each in places]
+    snap = Snap({"curb": is_target}, is_target, {"positions": positions, "distanceM": stated_m}, **more)
     return snap.take_scores(roads, nearer).faults(set(barred), set(barred))
 
 
 class RuleTest(unittest.TestCase):
     def test_the_two_directions_may_be_on_either_side_of_a_bend_only_if_those_tie(self):
-        near = [
-            each._replace(score_m=924, distance_m=924) for each in (FORWARD, BACKWARD)
-        ]
+        near = [each._replace(score_m=924, distance_m=924) for each in (FORWARD, BACKWARD)]
         for more_m, wanted in (5e-5, []), (0.01, [MISSING]):
             beyond = [
-                each._replace(piece=1, share=share, score_m=924 + more_m)
-                for each, share in zip(near, (0.21, 0.79))
+                each._replace(piece=1, share=share, score_m=924 + more_m) for each, share in zip(near, (0.21, 0.79))
             ]
-            self.assertEqual(
-                faults([near[0], beyond[1]], near + beyond, stated_m=924), wanted
-            )
+            self.assertEqual(faults([near[0], beyond[1]], near + beyond, stated_m=924), wanted)
             self.assertEqual(faults([near[0]], near + beyond, stated_m=924), [MISSING])
 
-    def test_a_missing_tie_is_a_fault_also_with_a_road_that_is_drawn_the_other_way(
-        self,
-    ):
+    def test_a_missing_tie_is_a_fault_also_with_a_road_that_is_drawn_the_other_way(self):
         twin = FORWARD._replace(segment=8, road=4, is_against_points=True)
         self.assertEqual(faults([FORWARD], [FORWARD, twin]), [MISSING])
         self.assertEqual(faults([FORWARD], [FORWARD, BACKWARD, twin]), [MISSING])
-        self.assertEqual(
-            faults([FORWARD], [each._replace(right_m=7) for each in (FORWARD, twin)]),
-            [MISSING],
-        )
+        self.assertEqual(faults([FORWARD], [each._replace(right_m=7) for each in (FORWARD, twin)]), [MISSING])
 
-    def test_a_point_gets_each_direction_and_copy_that_the_rule_gives_it_and_no_other(
-        self,
-    ):
-        self.assertEqual(
-            faults([FORWARD, BACKWARD]) + faults([FORWARD, COPY], is_target=True), []
-        )
-        self.assertEqual(
-            faults([FORWARD._replace(share=0.203), BACKWARD]), [WRONG, MISSING]
-        )
+    def test_a_point_gets_each_direction_and_copy_that_the_rule_gives_it_and_no_other(self):
+        self.assertEqual(faults([FORWARD, BACKWARD]) + faults([FORWARD, COPY], is_target=True), [])
+        self.assertEqual(faults([FORWARD._replace(share=0.203), BACKWARD]), [WRONG, MISSING])
         self.assertEqual(faults([FORWARD, BACKWARD, COPY]), [WRONG])
         self.assertEqual(faults([FORWARD], is_target=True), [MISSING])
         self.assertEqual(faults([FORWARD, COPY, BACKWARD], is_target=True), [WRONG])
-        self.assertEqual(
-            faults([FORWARD, COPY], is_target=True, keeps_left=True), [WRONG, MISSING]
-        )
-        self.assertEqual(
-            faults([FORWARD, BACKWARD], [FORWARD, BACKWARD._replace(score_m=27)]), []
-        )
-        self.assertEqual(
-            faults([FORWARD, BACKWARD], [FORWARD, BACKWARD._replace(score_m=29)]),
-            [WRONG],
-        )
-        self.assertEqual(
-            faults([FORWARD], [FORWARD, FORWARD._replace(segment=8, road=4)]), [MISSING]
-        )
+        self.assertEqual(faults([FORWARD, COPY], is_target=True, keeps_left=True), [WRONG, MISSING])
+        self.assertEqual(faults([FORWARD, BACKWARD], [FORWARD, BACKWARD._replace(score_m=27)]), [])
+        self.assertEqual(faults([FORWARD, BACKWARD], [FORWARD, BACKWARD._replace(score_m=29)]), [WRONG])
+        self.assertEqual(faults([FORWARD], [FORWARD, FORWARD._replace(segment=8, road=4)]), [MISSING])
 
     def test_a_source_near_a_junction_gets_its_likely_arms_that_are_in_reach(self):
         def near_junction(along_m, arms_given, **third):
             """One-way segment 9 arrives where the street begins. With no arms given, the source stays on the street."""
-            arms = [
-                FORWARD._replace(share=0, score_m=0),
-                BACKWARD._replace(share=1, score_m=0),
-            ]
-            arms.append(
-                Candidate(9, 5, 0, False, False, 100, 1, 0, 8, 8, line_m=11)._replace(
-                    **third
-                )
-            )
+            arms = [FORWARD._replace(share=0, score_m=0), BACKWARD._replace(share=1, score_m=0)]
+            arms.append(Candidate(9, 5, 0, False, False, 100, 1, 0, 8, 8, line_m=11)._replace(**third))
             roads = [
                 FORWARD._replace(share=along_m / 100, ends=(arms, [])),
                 BACKWARD._replace(share=1 - along_m / 100, ends=([], arms)),
@@ -292,14 +177,10 @@ class RuleTest(unittest.TestCase):
         self.assertEqual(faults([], is_unplaced=True), [MISSING, "wrongly listed"])
         self.assertEqual(faults([FORWARD, BACKWARD], stated_m=9), ["wrong distance"])
 
-    def test_a_closure_excuses_only_points_that_it_bars_and_they_keep_to_their_road(
-        self,
-    ):
+    def test_a_closure_excuses_only_points_that_it_bars_and_they_keep_to_their_road(self):
         self.assertEqual(faults([BACKWARD], barred=[1]), [])
         self.assertEqual(faults([BACKWARD], barred=[15]), [MISSING])
-        self.assertEqual(
-            faults([FORWARD._replace(segment=9)], barred=[1]), ["off its closed road"]
-        )
+        self.assertEqual(faults([FORWARD._replace(segment=9)], barred=[1]), ["off its closed road"])
 
     def test_a_pickup_is_moved_to_an_open_road_and_past_none(self):
         for segment, nearer, found in [
@@ -308,36 +189,20 @@ class RuleTest(unittest.TestCase):
             (1, [], ["moved to a closed road"]),
         ]:
             place = FORWARD._replace(segment=segment)
-            self.assertEqual(
-                faults([place], is_target=True, barred=[1], moved_m=30, nearer=nearer),
-                found,
-            )
+            self.assertEqual(faults([place], is_target=True, barred=[1], moved_m=30, nearer=nearer), found)
 
     def test_a_moved_pickup_keeps_no_cut_off_position_but_its_own_open_ones(self):
-        for kept, closed, is_right in [
-            (1, set(), True),
-            (1, {1}, False),
-            (7, set(), False),
-        ]:
-            positions = [
-                {"segment": segment, "offset": round(0.2 * LAST_OFFSET)}
-                for segment in (9, kept)
-            ]
-            snap = Snap({}, True, {"positions": positions}, moved_m=30).take_scores(
-                [FORWARD]
-            )
-            self.assertEqual(
-                snap.faults({1, 7}, {1, 7}, closed),
-                [] if is_right else ["moved to a closed road"],
-            )
+        for kept, closed, is_right in [(1, set(), True), (1, {1}, False), (7, set(), False)]:
+            positions = [{"segment": segment, "offset": round(0.2 * LAST_OFFSET)} for segment in (9, kept)]
+            snap = Snap({}, True, {"positions": positions}, moved_m=30).take_scores([FORWARD])
+            self.assertEqual(snap.faults({1, 7}, {1, 7}, closed), [] if is_right else ["moved to a closed road"])
 
 
 class DijkstraTest(unittest.TestCase):
     """A ring 0 > 1 > 2 > 0, a slow way 0 > 3 > 2 beside it, and a segment 4 that nothing enters."""
 
     SEGMENTS = "segment,weight_ms,osm_way,from_osm_node,to_osm_node\n" + "".join(
-        f"{segment},{ms},{segment + 1},2,3\n"
-        for segment, ms in enumerate([1000, 2000, 4000, 1500, 500])
+        f"{segment},{ms},{segment + 1},2,3\n" for segment, ms in enumerate([1000, 2000, 4000, 1500, 500])
     )
     TURNS = "from_segment,to_segment,cost_ms\n0,1,10\n1,2,20\n2,0,30\n0,3,900\n3,2,0\n4,0,0\n"
 
@@ -350,45 +215,23 @@ class DijkstraTest(unittest.TestCase):
 
     def test_it_works_out_what_a_closure_shuts_in_and_cuts_off(self):
         truth = self.truth("1,0,0\n")
-        self.assertEqual(
-            [truth.segments(side, []) for side in ("shut-in", "cut-off")], [set(), {4}]
-        )
-        self.assertEqual(
-            [truth.segments(side, [2]) for side in ("shut-in", "cut-off")],
-            [{2, 3}, {2, 4}],
-        )
+        self.assertEqual([truth.segments(side, []) for side in ("shut-in", "cut-off")], [set(), {4}])
+        self.assertEqual([truth.segments(side, [2]) for side in ("shut-in", "cut-off")], [{2, 3}, {2, 4}])
 
     def test_it_finds_where_some_ways_are_entered_from_others(self):
         truth = self.truth()
-        self.assertEqual(
-            truth.segments("entered", truth.segments("ways", [2, 3, 4, 5])), {1, 3}
-        )
+        self.assertEqual(truth.segments("entered", truth.segments("ways", [2, 3, 4, 5])), {1, 3})
 
     def test_times_follow_the_documented_rule(self):
         half, end = {"segment": 0, "offset": 32768}, {"segment": 0, "offset": 65535}
-        targets = [
-            [end],
-            [{"segment": 0}],
-            [{"segment": 2}],
-            [{"segment": 4}, {"segment": 3}],
-            [{"segment": 4}],
-        ]
-        ahead, round_the_ring, by_the_fast_way, the_nearer_position = (
-            500,
-            6560,
-            2530,
-            1400,
-        )
+        targets = [[end], [{"segment": 0}], [{"segment": 2}], [{"segment": 4}, {"segment": 3}], [{"segment": 4}]]
+        ahead, round_the_ring, by_the_fast_way, the_nearer_position = 500, 6560, 2530, 1400
         first_row = [ahead, round_the_ring, by_the_fast_way, the_nearer_position, -1]
-        self.assertEqual(
-            self.truth().matrix([[half], []], targets), first_row + [-1] * 5
-        )
+        self.assertEqual(self.truth().matrix([[half], []], targets), first_row + [-1] * 5)
 
     def test_a_route_is_timed_along_its_own_segments(self):
         for segments, path_ms in [([0, 1, 2], 3030), ([0, 3, 2], 3400), ([0, 2], -1)]:
-            self.assertEqual(
-                self.truth().path({"segment": 0}, {"segment": 2}, segments), path_ms
-            )
+            self.assertEqual(self.truth().path({"segment": 0}, {"segment": 2}, segments), path_ms)
 
 
 if __name__ == "__main__":
