@@ -2,13 +2,15 @@
 import bisect
 import math
 
-from judge import Highest
+from judge import ONSET, Highest
 
 
 def overrides(judge):
     def slack(change, look):
         """An override ends by most clocks, so their steps since it was set move its end by as much."""
-        return sum(judge.leads(change.t0, look.t1)) if change.lasts < 100 else 0
+        # Clocks that are ten minutes apart have no common lead, but most of them can have passed the end.
+        apart = [f for f in judge.faults if f.kind == "clocks_apart" and f.t0 <= look.t1 and change.t0 <= f.t1 + ONSET]
+        return sum(judge.leads(change.t0, look.t1)) + 600 * bool(apart) if change.lasts < 100 else 0
 
     for register in range(4):
         changes = [c for c in judge.record.events["change"] if c.register == register]
