@@ -149,10 +149,10 @@ class TakeoverTrial {
   }
 
   traffic::RegionTraffic copy_of(traffic::RegionTraffic& owner, RegionId region) const {
-    Keeper saved = Keeper::saving_unredacted();
+    Serializer saved = Serializer::saving_unredacted();
     saved(owner);
     traffic::RegionTraffic copy{map_, region, {}};
-    Keeper::loading(saved.bytes())(copy);
+    Serializer::loading(saved.bytes())(copy);
     return copy;
   }
 

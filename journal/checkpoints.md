@@ -20,7 +20,7 @@ The guessing code stays in any case, since a map switch and an upgrade can hand 
 
 ## How it works
 
-A class lists its members once, in `keep`, and `base/keeper.h` saves, loads or measures them. These bytes mirror the classes, so a
+A class lists its members once, in `serialize`, and `base/serializer.h` saves, loads or measures them. These bytes mirror the classes, so a
 checkpoint names its release, and any other falls back on the summary. Nor would another release repeat the same steps.
 
 The matcher's results depend on where its reads ended, on its clock and on its neighbours' news. So each seal lists those steps

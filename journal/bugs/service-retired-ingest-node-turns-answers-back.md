@@ -9,7 +9,7 @@ one client's answers named an older snapshot than the one before.
 members were all gone, so it told the query nodes that every ingest lease had ended.
 
 **Fix.** A voter is gone only if it says so, if a node proves it, or if an operator declares it
-(`snapshot/service/departures.h`). No list of members enters into that. An ingest node speaks for earlier runs at its
+(`snapshot/service/gone_voters.h`). No list of members enters into that. An ingest node speaks for earlier runs at its
 URL only while the store counts it and it hears a majority.
 
 **Cost.** A switch after `members set` needs most of the old members. So the command now returns only once that switch

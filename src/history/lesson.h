@@ -47,7 +47,7 @@ struct Lesson {
     uint32_t is_lone = 0;
   };
 
-  void keep(auto& keeper) { keeper(source.slot, source.marks, roads); }
+  void serialize(auto& serializer) { serializer(source.slot, source.marks, roads); }
 
   Source source;
   std::vector<Road> roads;

@@ -76,7 +76,9 @@ class Trace {
   const Motion& motion() const { return motion_; }
   const Receiver& receiver() const { return receiver_; }
 
-  void keep(auto& keeper) { keeper(hypotheses_, motion_, credit_, repeats_, was_wild_, rests_, receiver_); }
+  void serialize(auto& serializer) {
+    serializer(hypotheses_, motion_, credit_, repeats_, was_wild_, rests_, receiver_);
+  }
 
  private:
   friend class Follower;

@@ -40,9 +40,9 @@ class BySquare {
   }
 
   // The order of adding would tell where a driver went next.
-  void keep(auto& keeper) {
+  void serialize(auto& serializer) {
     std::ranges::sort(items_, {}, &Item::first);
-    keeper(items_);
+    serializer(items_);
     renumber();
   }
 

@@ -43,7 +43,7 @@ struct SquareCensus {
   int32_t merge(const SquareCensus& other);
   // Also drops the sightings that no count can need.
   void forget_before(int64_t second, int64_t tick);
-  void keep(auto& keeper) { keeper(sightings, under_way); }
+  void serialize(auto& serializer) { serializer(sightings, under_way); }
 
   // Ascending. Each is a second above a driver's tag.
   std::vector<int64_t> sightings;

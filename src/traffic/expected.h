@@ -12,9 +12,9 @@ struct Expected {
   // A vendor's speed is today's, so no deviation applies to it.
   bool is_vendors(size_t index) const { return !replaced_paces.empty() && replaced_paces[index] > 0; }
   // The binding stops compiling if a member is added and not listed.
-  void keep(auto& keeper) {
+  void serialize(auto& serializer) {
     auto& [goings, learned, squares, paces] = *this;
-    keeper(goings, learned, squares, paces);
+    serializer(goings, learned, squares, paces);
   }
 
   // One for each segment, or none for free flow.

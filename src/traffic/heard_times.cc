@@ -58,9 +58,9 @@ void HeardTimes::restore(std::span<const Slots> memory) {
 }
 
 // A fix's time would tell whose it was.
-void HeardTimes::keep(Keeper& keeper, int64_t now_unix_ms) {
-  keeper(squares_, anywhere_, latest_);
-  keeper.redacted(recent_, [=](BySquare<Recent>& stored) {
+void HeardTimes::serialize(Serializer& serializer, int64_t now_unix_ms) {
+  serializer(squares_, anywhere_, latest_);
+  serializer.redacted(recent_, [=](BySquare<Recent>& stored) {
     for (auto& [square, recent] : stored) {
       if (std::abs(now_unix_ms - recent.unix_ms) > int64_t{1000} * kWayKeptS)
         recent = {.slots = recent.slots, .spread = recent.spread};

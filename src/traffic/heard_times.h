@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "traffic/by_square.h"
 #include "traffic/fix.h"
 
@@ -38,12 +38,12 @@ class HeardTimes {
   std::vector<Slots> memory() const;
   void restore(std::span<const Slots> memory);
 
-  void keep(Keeper& keeper, int64_t now_unix_ms);
+  void serialize(Serializer& serializer, int64_t now_unix_ms);
 
  private:
   using SlotSet = boost::container::flat_set<int32_t>;
   struct Heard {
-    void keep(auto& keeper) { keeper(slots, spread); }
+    void serialize(auto& serializer) { serializer(slots, spread); }
 
     SlotSet slots;
     SlotSet spread;

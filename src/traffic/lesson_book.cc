@@ -133,21 +133,21 @@ void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_u
   }
 }
 
-void LessonBook::Sums::keep(Keeper& keeper) {
+void LessonBook::Sums::serialize(Serializer& serializer) {
   bool has_crawl = crawl != Crawl{};
-  keeper(driven_m, moving_s, waiting_s, turning_s, drivers, driver, has_crawl);
-  if (has_crawl) keeper(crawl);
+  serializer(driven_m, moving_s, waiting_s, turning_s, drivers, driver, has_crawl);
+  if (has_crawl) serializer(crawl);
 }
 
-void LessonBook::keep(Keeper& keeper, const Whereabouts& present) {
-  sums_.keep(keeper, [&](uint32_t index, Sums& sums) {
+void LessonBook::serialize(Serializer& serializer, const Whereabouts& present) {
+  sums_.serialize(serializer, [&](uint32_t index, Sums& sums) {
     const auto has_left = [&](DriverTag driver) {
       return !std::ranges::binary_search(present, std::pair{segments_[index], driver});
     };
     if (sums.crawl != Crawl{} && has_left(sums.crawl.driver)) sums.crawl.driver = kNameless;
     if (sums.driver != kNameless && has_left(sums.driver)) sums.driver = kNameless;
   });
-  keeper(slot_, ended_, has_had_round_);
+  serializer(slot_, ended_, has_had_round_);
 }
 
 }  // namespace kestrel::traffic

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "history/lesson.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/privacy.h"
@@ -35,7 +35,7 @@ class LessonBook {
   std::vector<history::Lesson> memory() const;
   // Takes those of any number of books, for this region's segments.
   void restore(std::span<const history::Lesson> lessons, int64_t now_unix_ms);
-  void keep(Keeper& keeper, const Whereabouts& present);
+  void serialize(Serializer& serializer, const Whereabouts& present);
 
  private:
   // What drivers lose beyond the most that one device may claim.
@@ -49,7 +49,7 @@ class LessonBook {
   };
   struct Sums {
     bool operator==(const Sums&) const = default;
-    void keep(Keeper& keeper);
+    void serialize(Serializer& serializer);
 
     float driven_m = 0;
     float moving_s = 0;

@@ -131,14 +131,14 @@ class Places {
   Memory memory() const;
   std::map<RegionId, News> news() const;
 
-  void keep(auto& keeper) {
+  void serialize(auto& serializer) {
     file_reports();
     for (auto& [square, place] : places_) {
-      keeper(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
+      serializer(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
     }
-    keeper(census_, jam_heard_, heard_, now_, forgotten_until_, newest_, senders_lead_ms_, senders_leads_ms_);
-    keeper(fix_rate_);
-    if (keeper.is_loading()) has_learned_earlier_ = false;
+    serializer(census_, jam_heard_, heard_, now_, forgotten_until_, newest_, senders_lead_ms_, senders_leads_ms_);
+    serializer(fix_rate_);
+    if (serializer.is_loading()) has_learned_earlier_ = false;
   }
 
  private:

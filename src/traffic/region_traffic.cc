@@ -87,19 +87,19 @@ class RegionTraffic::Parts {
 
   void note_renaming(Stamp renamed) { renamed_ = renamed; }
 
-  void keep(Keeper& keeper) {
+  void serialize(Serializer& serializer) {
     bool is_awake = drivers_ != nullptr;
-    keeper(is_awake);
+    serializer(is_awake);
     if (is_awake) {
       wake();
-      drivers_->keep(keeper, now().stamp);
-      keeper(*jams_, *floor_);
+      drivers_->serialize(serializer, now().stamp);
+      serializer(*jams_, *floor_);
     }
-    const Whereabouts present = is_awake && keeper.redacts() ? drivers_->whereabouts(now().stamp) : Whereabouts{};
-    flow_.keep(keeper, present);
-    lessons_.keep(keeper, present);
-    heard_.keep(keeper, now().unix_ms);
-    keeper(places_, held_jams_, now_, since_drop_ms_);
+    const Whereabouts present = is_awake && serializer.redacts() ? drivers_->whereabouts(now().stamp) : Whereabouts{};
+    flow_.serialize(serializer, present);
+    lessons_.serialize(serializer, present);
+    heard_.serialize(serializer, now().unix_ms);
+    serializer(places_, held_jams_, now_, since_drop_ms_);
   }
 
   void undate() { places_.undate(); }
@@ -361,7 +361,7 @@ Result<> RegionTraffic::restore(const Estimate& estimate, Moment made) { return 
 void RegionTraffic::restore(const Places::Times& places, Moment made) { parts_->restore(places, made); }
 void RegionTraffic::hold_jams(const Places::Times& sealed, Stamp sealed_at) { parts_->hold_jams(sealed, sealed_at); }
 void RegionTraffic::note_renaming(Stamp renamed) { parts_->note_renaming(renamed); }
-void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
+void RegionTraffic::serialize(Serializer& serializer) { parts_->serialize(serializer); }
 void RegionTraffic::undate() { parts_->undate(); }
 void RegionTraffic::set_timeline(const Timeline& timeline) { parts_->set_timeline(timeline); }
 void RegionTraffic::add(std::span<const Fix> fixes, Moment received, Use use) { parts_->add(fixes, received, use); }

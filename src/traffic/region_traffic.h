@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "map/map.h"
 #include "traffic/expected.h"
 #include "traffic/fix.h"
@@ -142,7 +142,7 @@ class RegionTraffic {
   void note_renaming(Stamp renamed);
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
   // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
-  void keep(Keeper& keeper);
+  void serialize(Serializer& serializer);
   // As in Places. Call it after restoring or loading.
   void undate();
 

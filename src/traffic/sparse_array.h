@@ -80,14 +80,15 @@ class SparseArray {
   }
 
   // Calls redact(index, item) with a copy of each item that is to be saved.
-  void keep(auto& keeper, auto redact) {
+  void serialize(auto& serializer, auto redact) {
     for (uint32_t first = 0; first < blocks_.size() * kBlockItems; first += kBlockItems) {
       uint64_t used = block_of(first).present;
-      if (keeper.redacts())
+      if (serializer.redacts())
         for_each_bit(used, [&](uint32_t at) { used &= (*this)[first + at] == T{} ? ~bit_of(at) : used; });
-      keeper(used);
-      for_each_bit(used,
-                   [&](uint32_t at) { keeper.redacted(edit(first + at), [&](T& item) { redact(first + at, item); }); });
+      serializer(used);
+      for_each_bit(used, [&](uint32_t at) {
+        serializer.redacted(edit(first + at), [&](T& item) { redact(first + at, item); });
+      });
     }
   }
 

@@ -45,10 +45,10 @@ struct Spell {
       mark.until += seconds;
     }
   }
-  void keep(auto& keeper) {
-    keeper(driver, since, heard, moved, first_received, received, passable, silent_s, spent_s, gained_m, creeping,
-           moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, drove_in, is_pulling_away, got_away,
-           is_off_road, crossed_gap, marks, device_zero_s);
+  void serialize(auto& serializer) {
+    serializer(driver, since, heard, moved, first_received, received, passable, silent_s, spent_s, gained_m, creeping,
+               moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, drove_in, is_pulling_away,
+               got_away, is_off_road, crossed_gap, marks, device_zero_s);
   }
 
   // How long evidence stands if nothing contradicts it.

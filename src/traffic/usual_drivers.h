@@ -41,9 +41,10 @@ struct UsualDrivers {
   // One upload looks like a sender that joined and failed. But what it brings cannot last for longer than it was late.
   // So such drivers are left out here, and the false mark that they may cause ends with the hour that they came in.
   void settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set);
-  void keep(auto& keeper) {
-    keeper(minutes_learned, last_minute, hour, week, pending_drivers, pending_minutes, overdue_minutes, overdue_until);
-    keeper(old_fixes, opening_minutes);
+  void serialize(auto& serializer) {
+    serializer(minutes_learned, last_minute, hour, week, pending_drivers, pending_minutes, overdue_minutes,
+               overdue_until);
+    serializer(old_fixes, opening_minutes);
   }
 
   uint32_t minutes_learned = 0;

@@ -22,7 +22,7 @@ Fix fix_on(const test::Town& town, DriverHash driver, std::string_view street, d
 }
 
 // With `meet_s`, both are then heard once more on a third street.
-bool tells_who_drove_where(const Keeper& keeper, int second, std::optional<int> meet_s = {}) {
+bool tells_who_drove_where(const Serializer& serializer, int second, std::optional<int> meet_s = {}) {
   const auto bytes = [&](std::array<std::string_view, 2> streets) {
     Scene scene{kStreets, main_roads()};
     for (const DriverHash driver : {1, 2}) {
@@ -31,7 +31,7 @@ bool tells_who_drove_where(const Keeper& keeper, int second, std::optional<int> 
       if (meet_s) scene.upload(fix_on(scene.town(), driver, "KLMNO", 100, *meet_s), *meet_s);
     }
     scene.run_until(second);
-    Keeper saved = keeper;
+    Serializer saved = serializer;
     saved(scene.traffic());
     return saved.bytes();
   };
@@ -39,8 +39,8 @@ bool tells_who_drove_where(const Keeper& keeper, int second, std::optional<int> 
 }
 
 TEST(Privacy, ACheckpointDoesNotTellByWhichRoadsADriverCame) {
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), 150, 145));
-  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), 150, 145));
+  EXPECT_TRUE(tells_who_drove_where(Serializer::saving_unredacted(), 150, 145));
+  EXPECT_FALSE(tells_who_drove_where(Serializer::saving(), 150, 145));
 }
 
 // The test above shows that these two pasts leave the same bytes on disk. So no owner that starts from the disk can
@@ -66,9 +66,9 @@ TEST(Privacy, YetWhatASteadyOwnerLearnsDependsOnWhoDroveWhere) {
 }
 
 TEST(Privacy, NorItsLastFixAfterEightMinutesThoughTheFeedIsDown) {
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving(), kDrivenS + 470));
-  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), kDrivenS + 485));
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), kDrivenS + 485));
+  EXPECT_TRUE(tells_who_drove_where(Serializer::saving(), kDrivenS + 470));
+  EXPECT_FALSE(tells_who_drove_where(Serializer::saving(), kDrivenS + 485));
+  EXPECT_TRUE(tells_who_drove_where(Serializer::saving_unredacted(), kDrivenS + 485));
 }
 
 TEST(Privacy, NorTheLastLegOfADriverWhoHasFallenSilent) {
@@ -83,11 +83,11 @@ TEST(Privacy, NorTheLastLegOfADriverWhoHasFallenSilent) {
   }
   shard.advance(last);
   for (const int64_t silent_ms : {10'000, 16'000}) {
-    Keeper saved = Keeper::saving();
-    shard.keep(saved, last + 1ms * silent_ms);
-    Keeper loading = Keeper::loading(saved.bytes());
+    Serializer saved = Serializer::saving();
+    shard.serialize(saved, last + 1ms * silent_ms);
+    Serializer loading = Serializer::loading(saved.bytes());
     Shard loaded{graph, false};
-    loaded.keep(loading, {});
+    loaded.serialize(loading, {});
     Whereabouts way;
     loaded.list_whereabouts(last, way);
     EXPECT_EQ(std::ranges::count(way, std::pair{town.segment("CD"), DriverTag{1}}), silent_ms == 10'000 ? 1 : 0);

@@ -244,7 +244,7 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
   }
 }
 
-// This fails if a class's `keep` leaves out some of its state.
+// This fails if a class's `serialize` leaves out some of its state.
 TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
   for (uint64_t seed = 0; seed < 90; ++seed) {
     RandomStreet steady{seed};
@@ -256,7 +256,7 @@ TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
         return std::pair{ingest::replaceable_part(estimate), ingest::encode_evidence(estimate).whole()};
       };
       ASSERT_TRUE(bytes_of(handed_on.street()) == bytes_of(steady.street())) << steady.about() << ": at " << second;
-      handed_on.street().take_over_by(Keeper::saving_unredacted());
+      handed_on.street().take_over_by(Serializer::saving_unredacted());
     }
   }
 }

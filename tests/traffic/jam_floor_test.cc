@@ -166,7 +166,7 @@ TEST(JamFloor, ThreeDriversWhoHaveEachLostNinetySecondsMakeSixtyOfDelay) {
     std::map<double, int> held_since_s;
     for (int second = 5; second <= kWorldS; second += 5) {
       street.run_until(second);
-      if (second == changes_owner_s) seed % 2 == 0 ? street.take_over_by(Keeper::saving()) : street.take_over();
+      if (second == changes_owner_s) seed % 2 == 0 ? street.take_over_by(Serializer::saving()) : street.take_over();
       std::map<double, int> held;
       for (const double from_m : guarantee.stretches_at(second))
         held[from_m] = held_since_s.contains(from_m) ? held_since_s[from_m] : second;

@@ -1,4 +1,4 @@
-"""A class's `keep` (base/keeper.h) names each of its data members, or this file says why it need not.
+"""A class's `serialize` (base/serializer.h) names each of its data members, or this file says why it need not.
 
 A member that is left out would make a follower, or a new owner, differ from the owner that it was copied from.
 """
@@ -43,7 +43,7 @@ GIVEN = {"Flow": "expected_", "Parts": "renamed_", "Places": "timeline_ vendor_s
 # These change no estimate that a node makes.
 UNUSED = {"Parts": "counts_ other_jams_"}
 
-KEEP = re.compile(r"void (?:\w+::)*?(?:(\w+)::)?keep\((?:Keeper|auto)& keeper[^)]*\) *([{;])")
+KEEP = re.compile(r"void (?:\w+::)*?(?:(\w+)::)?serialize\((?:Serializer|auto)& serializer[^)]*\) *([{;])")
 
 
 def block_at(text, brace):
@@ -116,13 +116,15 @@ class KeptMembers(unittest.TestCase):
         known = {
             f"{name}::{member}" for table in tables for name, members in table.items() for member in members.split()
         }
-        self.assertEqual(sorted(found - known), [], "name these in their class's `keep`, or list them in this file")
+        self.assertEqual(
+            sorted(found - known), [], "name these in their class's `serialize`, or list them in this file"
+        )
 
     def test_a_new_member_is_noticed(self):
         text = """class Gates { public: Gates(int n) : n_(n) {} int size() const { return n_; }
-                  void keep(Keeper& keeper);
+                  void serialize(Serializer& serializer);
                   private: const Map& map_; int n_ = 0; std::map<int, std::pair<int, int>> passers_; float since_{}; };
-                  void Gates::keep(Keeper& keeper) { keeper(n_); }"""
+                  void Gates::serialize(Serializer& serializer) { serializer(n_); }"""
         self.assertEqual(list(left_out([text])), ["Gates::passers_", "Gates::since_"])
 
 

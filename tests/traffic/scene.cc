@@ -125,10 +125,10 @@ void Scene::take_over() {
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
 }
 
-void Scene::take_over_by(Keeper saved) {
+void Scene::take_over_by(Serializer saved) {
   saved(traffic_);
   traffic_ = make_traffic();
-  Keeper loaded = Keeper::loading(saved.bytes());
+  Serializer loaded = Serializer::loading(saved.bytes());
   loaded(traffic_);
   KESTREL_CHECK(loaded.has_loaded_all());
 }

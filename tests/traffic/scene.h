@@ -60,8 +60,8 @@ class Scene {
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
   // By one that has loaded all of its state.
-  void take_over_exactly() { take_over_by(Keeper::saving()); }
-  void take_over_by(Keeper saved);
+  void take_over_exactly() { take_over_by(Serializer::saving()); }
+  void take_over_by(Serializer saved);
   // As take_over(), but by way of a switch to a map with the same roads.
   void switch_maps();
 

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "base/keeper.h"
 #include "base/random.h"
+#include "base/serializer.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -50,10 +50,10 @@ TEST(SparseArray, LoadsWhatItSaved) {
   SparseArray<uint64_t> saved{kSize}, loaded{kSize};
   for (uint32_t index = 1; index < kSize; index += 1 + index % 7) saved.edit(index) = index;
   const auto as_it_is = [](uint32_t, uint64_t&) {};
-  Keeper saving = Keeper::saving();
-  saved.keep(saving, as_it_is);
-  Keeper loading = Keeper::loading(saving.bytes());
-  loaded.keep(loading, as_it_is);
+  Serializer saving = Serializer::saving();
+  saved.serialize(saving, as_it_is);
+  Serializer loading = Serializer::loading(saving.bytes());
+  loaded.serialize(loading, as_it_is);
   EXPECT_EQ(items_of(loaded), items_of(saved));
 }
 

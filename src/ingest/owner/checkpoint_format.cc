@@ -40,18 +40,18 @@ std::string pack_private_evidence(std::string_view part) { return pack(kPrivateE
 
 Result<std::string> unpack_private_evidence(std::string_view blob) { return unpack(kPrivateEvidenceMagic, blob); }
 
-std::string encode_part(const Keeper& saved, size_t part) {
+std::string encode_part(const Serializer& saved, size_t part) {
   return snapshot::pack_bytes(kStateMagic, saved.part(part));
 }
 
-std::vector<std::string> encode_state(const Keeper& saved) {
+std::vector<std::string> encode_state(const Serializer& saved) {
   std::vector<std::string> blobs(saved.parts());
   for (size_t part = 0; part < blobs.size(); ++part) blobs[part] = encode_part(saved, part);
   return blobs;
 }
 
-Result<Keeper> decode_state(std::span<const std::string_view> blobs) {
-  Keeper loading = Keeper::loading();
+Result<Serializer> decode_state(std::span<const std::string_view> blobs) {
+  Serializer loading = Serializer::loading();
   for (const std::string_view blob : blobs) {
     const Result<std::vector<uint8_t>> part = snapshot::unpack_bytes(kStateMagic, blob);
     if (!part) return error_of(part);

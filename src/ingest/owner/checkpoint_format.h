@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "ingest/owner/steps.pb.h"
 #include "snapshot/snapshot.pb.h"
 #include "traffic/usual_setting.h"
@@ -25,9 +25,9 @@ Result<std::string> unpack_evidence(std::string_view blob);
 std::string pack_private_evidence(std::string_view part);
 Result<std::string> unpack_private_evidence(std::string_view blob);
 
-std::string encode_part(const Keeper& saved, size_t part);
-std::vector<std::string> encode_state(const Keeper& saved);
-Result<Keeper> decode_state(std::span<const std::string_view> blobs);
+std::string encode_part(const Serializer& saved, size_t part);
+std::vector<std::string> encode_state(const Serializer& saved);
+Result<Serializer> decode_state(std::span<const std::string_view> blobs);
 
 std::string encode_steps(const pb::Steps& steps);
 Result<pb::Steps> decode_steps(std::string_view blob);

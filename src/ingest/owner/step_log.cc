@@ -73,7 +73,7 @@ void StepLog::get_part(const GetPartCall& call) {
   const pb::GetPartRequest& request = call.request();
   const bool is_kept = request.lineage() == lineage_ && request.step() >= first_ && request.step() < end();
   Entry* const entry = is_kept ? &entries_[request.step() - first_] : nullptr;
-  const std::shared_ptr<const Keeper> parcel = is_kept ? entry->recorded.parcel : nullptr;
+  const std::shared_ptr<const Serializer> parcel = is_kept ? entry->recorded.parcel : nullptr;
   if (!parcel || request.part() >= parcel->parts())
     return call.reply(error(Code::kOutOfRange, "the owner no longer has that part of its state"));
   entry->fetched = scope_.now();

@@ -133,7 +133,7 @@ Result<> load_state(const Succession& start, Tracker& tracker) {
   const Result<pb::Steps> steps =
       find(start, std::array{checkpoint.steps()}).and_then([](const auto& one) { return decode_steps(one[0]); });
   if (!steps) return error_of(steps);
-  return find(start, checkpoint.state()).and_then(decode_state).and_then([&](Keeper state) {
+  return find(start, checkpoint.state()).and_then(decode_state).and_then([&](Serializer state) {
     return tracker.load(std::move(state), *steps);
   });
 }

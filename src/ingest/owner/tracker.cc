@@ -61,21 +61,21 @@ std::string_view bytes_of(const auto& values) {
   return {reinterpret_cast<const char*>(values.data()), std::span{values}.size_bytes()};
 }
 
-void keep_coverage(Keeper& keeper, store::Coverage& coverage) {
+void serialize_coverage(Serializer& serializer, store::Coverage& coverage) {
   std::vector<store::Receipt> ends{coverage.ends().begin(), coverage.ends().end()};
-  keeper(ends);
+  serializer(ends);
   coverage = {};
   for (const store::Receipt& end : ends) coverage.extend(end);
 }
 
 // Here and below, a binding stops compiling if a member is added and not listed.
-void keep_timeline(Keeper& keeper, Timeline& timeline) {
+void serialize_timeline(Serializer& serializer, Timeline& timeline) {
   auto& [resumed, lead_ms, periods] = timeline;
-  keeper(resumed, lead_ms, periods);
+  serializer(resumed, lead_ms, periods);
 }
 
-std::shared_ptr<const Keeper> parcel_of(const auto& fill) {
-  const auto parcel = std::make_shared<Keeper>(Keeper::saving_unredacted());
+std::shared_ptr<const Serializer> parcel_of(const auto& fill) {
+  const auto parcel = std::make_shared<Serializer>(Serializer::saving_unredacted());
   fill(*parcel);
   return parcel;
 }
@@ -92,17 +92,17 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, Stamp now) {
   return seal;
 }
 
-void Tracker::Milestone::keep(Keeper& keeper) {
+void Tracker::Milestone::serialize(Serializer& serializer) {
   auto& [covers, stamp, fixes] = *this;
-  keep_coverage(keeper, covers);
-  keeper(stamp, fixes);
+  serialize_coverage(serializer, covers);
+  serializer(stamp, fixes);
 }
 
-void Tracker::Progress::keep(Keeper& keeper) {
+void Tracker::Progress::serialize(Serializer& serializer) {
   auto& [start, covers, cursor, present, last_run, newest, times, renaming, points, fixes, has_new, jams] = *this;
-  for (store::Coverage* coverage : {&start, &covers, &cursor}) keep_coverage(keeper, *coverage);
-  keep_timeline(keeper, times);
-  keeper(present, last_run, newest, renaming, points, fixes, has_new, jams);
+  for (store::Coverage* coverage : {&start, &covers, &cursor}) serialize_coverage(serializer, *coverage);
+  serialize_timeline(serializer, times);
+  serializer(present, last_run, newest, renaming, points, fixes, has_new, jams);
 }
 
 Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start,
@@ -136,7 +136,7 @@ void Tracker::undate_if_resumed() {
 void Tracker::set_timeline(const Timeline& timeline) {
   if (replay_) timeline_after_replay_ = timeline;
   if (replay_ || std::exchange(progress_.timeline, timeline) == timeline) return;
-  const auto parcel = parcel_of([this](Keeper& keeper) { keep_timeline(keeper, progress_.timeline); });
+  const auto parcel = parcel_of([this](Serializer& serializer) { serialize_timeline(serializer, progress_.timeline); });
   pb::Step step;
   step.set_timeline_parts(parcel->parts());
   record(std::move(step), parcel);
@@ -146,7 +146,7 @@ void Tracker::set_timeline(const Timeline& timeline) {
 void Tracker::expect(traffic::Expected expected) {
   checked_period_.reset();
   if (recorded_) {
-    const auto parcel = parcel_of([&](Keeper& keeper) { keeper(expected); });
+    const auto parcel = parcel_of([&](Serializer& serializer) { serializer(expected); });
     pb::Step step;
     step.set_expected_parts(parcel->parts());
     record(std::move(step), parcel);
@@ -155,7 +155,7 @@ void Tracker::expect(traffic::Expected expected) {
 }
 
 // A checkpoint's steps have no parcels, so one with a parcel calls for the next checkpoint.
-void Tracker::record(pb::Step step, std::shared_ptr<const Keeper> parcel) {
+void Tracker::record(pb::Step step, std::shared_ptr<const Serializer> parcel) {
   if (parcel && !step.has_copy_parts()) checked_period_.reset();
   if (steps_ && !parcel) *steps_->add_steps() = step;
   if (recorded_) recorded_->push_back({std::move(step), std::move(parcel)});
@@ -173,26 +173,26 @@ void Tracker::hold_jams(const snapshot::pb::Seal& last) {
                      snapshot::made_at(last));
 }
 
-void Tracker::keep(Keeper& keeper) {
-  keeper(progress_);
-  if (keeper.is_loading()) {
+void Tracker::serialize(Serializer& serializer) {
+  serializer(progress_);
+  if (serializer.is_loading()) {
     traffic_.set_timeline(progress_.timeline);
     traffic_.note_renaming(progress_.renamed);
   }
-  keeper(traffic_);
+  serializer(traffic_);
 }
 
 // A checkpoint leaves out what was expected, as the next owner can read that from the week.
-void Tracker::keep_copy(Keeper& keeper) {
+void Tracker::keep_copy(Serializer& serializer) {
   traffic::Expected expected = traffic_.expected();
-  keeper(expected, has_new_batch_);
-  if (keeper.is_loading()) traffic_.expect(std::move(expected));
-  keep(keeper);
+  serializer(expected, has_new_batch_);
+  if (serializer.is_loading()) traffic_.expect(std::move(expected));
+  serialize(serializer);
 }
 
-std::shared_ptr<const Keeper> Tracker::copy() {
+std::shared_ptr<const Serializer> Tracker::copy() {
   KESTREL_CHECK(can_copy());
-  return parcel_of([this](Keeper& keeper) { keep_copy(keeper); });
+  return parcel_of([this](Serializer& serializer) { keep_copy(serializer); });
 }
 
 void Tracker::record_copy() {
@@ -203,10 +203,10 @@ void Tracker::record_copy() {
   record(std::move(step), parcel);
 }
 
-Result<> Tracker::load(Keeper state, const pb::Steps& steps) {
+Result<> Tracker::load(Serializer state, const pb::Steps& steps) {
   timeline_after_replay_ = progress_.timeline;
   const Stamp renamed = progress_.renamed;
-  keep(state);
+  serialize(state);
   if (!state.has_loaded_all()) return error(Code::kDataLoss, "its whole state is of another build");
   note_renaming(renamed);
   loaded_ = progress_.covered;
@@ -247,7 +247,7 @@ Result<> Tracker::repeat(const Replay::Turn& turn) {
 }
 
 Result<> Tracker::repeat_parcel(const Replay::Turn& turn) {
-  Result<Keeper> parcel = decode_state(std::vector<std::string_view>{turn.parcel.begin(), turn.parcel.end()});
+  Result<Serializer> parcel = decode_state(std::vector<std::string_view>{turn.parcel.begin(), turn.parcel.end()});
   if (!parcel) return error_of(parcel);
   if (turn.step.has_copy_parts()) {
     keep_copy(*parcel);
@@ -257,7 +257,7 @@ Result<> Tracker::repeat_parcel(const Replay::Turn& turn) {
     expect(std::move(expected));
   } else {
     Timeline timeline;
-    keep_timeline(*parcel, timeline);
+    serialize_timeline(*parcel, timeline);
     set_timeline(timeline);
   }
   return parcel->has_loaded_all() ? Result<>{} : error(Code::kDataLoss, "a copy is of another build");
@@ -417,19 +417,19 @@ void Tracker::keep_for_next_owner(Draft& draft, Keeping keeping) {
 }
 
 void Tracker::save_state(Draft& draft, uint64_t room) {
-  const auto kept_by = [this](Keeper keeper) {
-    keep(keeper);
-    return keeper;
+  const auto kept_by = [this](Serializer serializer) {
+    serialize(serializer);
+    return serializer;
   };
   // Measuring reads all of the state, so it is seldom done for one that is far too large.
   constexpr uint64_t kFarBytes = uint64_t{32} << 20;
   constexpr int kMostUnmeasured = 10;
   if (state_bytes_ - std::min(state_bytes_, room) < kFarBytes || ++unmeasured_ == kMostUnmeasured) {
-    state_bytes_ = kept_by(Keeper::measuring()).size();
+    state_bytes_ = kept_by(Serializer::measuring()).size();
     unmeasured_ = 0;
   }
   draft.state_bytes = state_bytes_;
-  if (draft.state_bytes <= room) draft.state = std::make_shared<const Keeper>(kept_by(Keeper::saving()));
+  if (draft.state_bytes <= room) draft.state = std::make_shared<const Serializer>(kept_by(Serializer::saving()));
 }
 
 void Tracker::pass_milestone(Stamp now) {

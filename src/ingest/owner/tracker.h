@@ -36,7 +36,7 @@ struct Draft {
   // there was room.
   bool is_checkpoint = true;
   uint64_t state_bytes = 0;
-  std::shared_ptr<const Keeper> state;
+  std::shared_ptr<const Serializer> state;
   // Since the last checkpoint, if that had the state.
   std::optional<pb::Steps> steps;
 };
@@ -59,7 +59,7 @@ Moment checked_at(const snapshot::pb::Seal& seal);
 struct Recorded {
   pb::Step step;
   // Null unless the step has one. It may tell who drove where, so it must reach no disk.
-  std::shared_ptr<const Keeper> parcel;
+  std::shared_ptr<const Serializer> parcel;
 };
 
 // Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
@@ -85,7 +85,7 @@ class Tracker {
   Result<> restore(const traffic::Estimate& estimate);
   // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was, apart from
   // what traffic/privacy.h keeps off the disk. If it fails, the tracker is of no use.
-  Result<> load(Keeper state, const pb::Steps& steps);
+  Result<> load(Serializer state, const pb::Steps& steps);
   // As in RegionTraffic.
   void hold_jams(const snapshot::pb::Seal& last);
   void note_renaming(Stamp renamed) { traffic_.note_renaming(progress_.renamed = renamed); }
@@ -96,7 +96,7 @@ class Tracker {
   // Not while it holds fixes that it has yet to match, or steps that it has yet to repeat.
   bool can_copy() const { return !replay_ && fixes_queued_ == 0; }
   // All of its state, with who drove where.
-  std::shared_ptr<const Keeper> copy();
+  std::shared_ptr<const Serializer> copy();
   // Records that as a step, and from then on every step that it takes.
   void record_copy();
   std::vector<Recorded> take_recorded() { return recorded_ ? std::exchange(*recorded_, {}) : std::vector<Recorded>{}; }
@@ -126,7 +126,7 @@ class Tracker {
 
   // A place that a later owner could replay from, to rebuild tracks.
   struct Milestone {
-    void keep(Keeper& keeper);
+    void serialize(Serializer& serializer);
 
     store::Coverage coverage;
     Stamp made;
@@ -135,7 +135,7 @@ class Tracker {
 
   // All that steps change, apart from the traffic itself.
   struct Progress {
-    void keep(Keeper& keeper);
+    void serialize(Serializer& serializer);
 
     // What the estimate that it started from counts already.
     store::Coverage sealed;
@@ -155,9 +155,9 @@ class Tracker {
     std::vector<uint32_t> jammed;
   };
 
-  void keep(Keeper& keeper);
-  void keep_copy(Keeper& keeper);
-  void record(pb::Step step, std::shared_ptr<const Keeper> parcel = {});
+  void serialize(Serializer& serializer);
+  void keep_copy(Serializer& serializer);
+  void record(pb::Step step, std::shared_ptr<const Serializer> parcel = {});
   Result<> repeat_parcel(const Replay::Turn& turn);
   size_t match(std::span<const store::RegionRead> reads, Moment now);
   size_t match(Items items, const pb::Step::Match& step);

@@ -52,7 +52,7 @@ size_t bytes_of(const v1::MatrixResponse& matrix) {
 
 Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }
 
-FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& points) {
+MixedMatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& points) {
   return {staged, call, std::move(points)};
 }
 RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& points) {

@@ -3,7 +3,7 @@
 
 #include "query/isochrone/isochrone_job.h"
 #include "query/match/match_job.h"
-#include "query/matrix/fleet_job.h"
+#include "query/matrix/mixed_matrix_job.h"
 #include "query/navigate/navigate_job.h"
 #include "query/place/place_job.h"
 #include "query/route/route_job.h"
@@ -13,7 +13,7 @@ namespace kestrel::query {
 
 inline const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
 
-inline FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged, call}; }
+inline MixedMatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged, call}; }
 inline PlaceJob job_for(const Staged& staged, const v1::PlaceRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }

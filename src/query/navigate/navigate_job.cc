@@ -117,7 +117,7 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
       turns_round(map_, start.slots[0].segment, on_route.segment) &&
       map::is_closed(map_, costs_.barriers, start.slots[0].segment))
     return;
-  // A heading that start_of_best has lent may fit a third road, which is neither the driver's nor Route's.
+  // A heading that start_of_best has supplied may fit a third road, which is neither the driver's nor Route's.
   const bool is_lent = client::has_heading(best_request_->points(0)) && !client::has_heading(request_.position());
   const map::Snap as_route =
       is_lent ? Placer{costs_, rule_}.snap(request_.position(), Role::kStart, map_.profile()) : start;

@@ -3,7 +3,7 @@
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "query/matrix/errands.h"
-#include "query/matrix/fleet_job.h"
+#include "query/matrix/mixed_matrix_job.h"
 #include "query/reply/citation.h"
 #include "query/reply/ranges.h"
 #include "query/request_traits.h"
@@ -17,7 +17,7 @@ class Replier {
  public:
   explicit Replier(Duration degraded_after) : degraded_after_(degraded_after) {}
 
-  Result<v1::MatrixResponse> reply(FleetJob& job, const Staged& staged, const v1::MatrixRequest& /*request*/,
+  Result<v1::MatrixResponse> reply(MixedMatrixJob& job, const Staged& staged, const v1::MatrixRequest& /*request*/,
                                    Instant now) {
     return job.reply([&](MatrixJob& part, const v1::MatrixRequest& own) { return reply(part, staged, own, now); });
   }

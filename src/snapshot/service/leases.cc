@@ -21,7 +21,7 @@ pb::Voter as_others_know(pb::Voter self) {
 Leases::Leases(pb::Voter self, bool is_query_node, Instant now)
     : self_(as_others_know(self)),
       is_query_node_(is_query_node),
-      departures_(std::move(self)),
+      gone_voters_(std::move(self)),
       retirements_(self_),
       older_until_(now + at_most(kLease)) {}
 
@@ -33,7 +33,7 @@ void Leases::resume(const Vote& vote, Instant now) {
 }
 
 void Leases::begin_life(uint64_t life, Instant now) {
-  departures_.begin_life(life, now);
+  gone_voters_.begin_life(life, now);
   retirements_.begin_life(life);
   self_.set_life(life);
   has_resumed_ = is_resuming_ = false;
@@ -67,7 +67,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_is_member(is_member_);
   note.set_may_have_forgotten(may_have_forgotten());
   if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
-  departures_.write(note, now);
+  gone_voters_.write(note, now);
   retirements_.write(note, now);
   return note;
 }
@@ -153,7 +153,7 @@ void Leases::hear(const pb::Note& note, Instant now) {
     for_earlier_lives.set_within_ns(std::max(note.own().within_ns(), static_cast<int64_t>(note.stands_in_after_ns())));
     of_member_[note.sender().url()].add(for_earlier_lives, now);
   }
-  departures_.hear(note, now);
+  gone_voters_.hear(note, now);
   if (!is_query_node_) retirements_.hear(note, now);
   of_ingest_nodes_.add(note.ingest(), now);
   of_all_.add(note.all(), now);
@@ -179,18 +179,18 @@ void Leases::begin(const pb::Switch& to, Instant now) {
 void Leases::note_committed(const pb::Electorate& electorate, Instant now) {
   may_keep_vote_ = may_keep_vote_ || electorate.keeps_votes();
   if (!is_query_node_) retirements_.retire_before(electorate.sitting(), now);
-  for (const uint64_t life : electorate.gone()) departures_.add(life, now);
-  for (const uint64_t life : electorate.left()) departures_.add_left(life, now);
+  for (const uint64_t life : electorate.gone()) gone_voters_.add(life, now);
+  for (const uint64_t life : electorate.left()) gone_voters_.add_left(life, now);
   settle(now);
 }
 
 void Leases::add_left(uint64_t life, Instant now) {
-  departures_.add_left(life, now);
+  gone_voters_.add_left(life, now);
   settle(now);
 }
 
 void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
-  departures_.miss(voters, now);
+  gone_voters_.miss(voters, now);
   settle(now);
 }
 
@@ -252,7 +252,7 @@ Instant Leases::stopped(const pb::Voter& voter, bool is_query_node, SnapshotId i
 }
 
 Instant Leases::after_it_is_gone(const pb::Voter& voter, Duration on_its_clock) const {
-  const std::optional<Instant> gone = departures_.known_since(voter.life());
+  const std::optional<Instant> gone = gone_voters_.known_since(voter.life());
   return gone ? *gone + at_most(on_its_clock) : Instant::max();
 }
 

@@ -23,7 +23,7 @@
 #include <string>
 
 #include "base/timers.h"
-#include "snapshot/service/departures.h"
+#include "snapshot/service/gone_voters.h"
 #include "snapshot/service/seats.h"
 #include "snapshot/service/timetable.h"
 #include "snapshot/service/vote.h"
@@ -84,8 +84,8 @@ class Leases {
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
   bool is_query_node() const { return is_query_node_; }
-  bool is_gone(const pb::Voter& voter) const { return departures_.known_since(voter.life()).has_value(); }
-  bool has_left(const pb::Voter& voter) const { return departures_.has_left(voter.life()); }
+  bool is_gone(const pb::Voter& voter) const { return gone_voters_.known_since(voter.life()).has_value(); }
+  bool has_left(const pb::Voter& voter) const { return gone_voters_.has_left(voter.life()); }
   // Whether no lease rests on this former group of the electorate any more, or ever will.
   bool is_spent(const pb::VoterGroup& group, const pb::Electorate& electorate, Instant now) const;
   // The earliest that this ingest node still confirms.
@@ -129,7 +129,7 @@ class Leases {
   std::map<uint64_t, Clearances> of_life_;
   // By URL. The store lets only one node be the member there, and a restarted node waits out its last life's grants.
   std::map<std::string, Clearances> of_member_;
-  Departures departures_;
+  GoneVoters gone_voters_;
   HeldGrants grants_;
 
   // As a grantor. Only a query node uses the first, and only an ingest node the second.

@@ -144,14 +144,14 @@ void Flow::add_wait(const Passage& passage, float wait_s, float trust, Road& roa
   road.wait_s.weight += passage.left ? weight : 0;
 }
 
-void Flow::keep(Keeper& keeper, const Whereabouts& present) {
-  roads_.keep(keeper, [&](uint32_t index, Road& road) {
+void Flow::serialize(Serializer& serializer, const Whereabouts& present) {
+  roads_.serialize(serializer, [&](uint32_t index, Road& road) {
     for (DriverTag& driver : road.drivers) {
       // A road that nobody has driven has zeros.
       if (driver != 0 && !std::ranges::binary_search(present, std::pair{segments_[index], driver})) driver = kNameless;
     }
   });
-  keeper(zones_, unfaded_s_);
+  serializer(zones_, unfaded_s_);
 }
 
 void Flow::bring_to_front(Road& road, DriverTag driver) {

@@ -49,7 +49,7 @@ class Flow {
   std::vector<LastingPace> lasting() const { return zones_.lasting(); }
 
   // A road is saved with the tags of only those drivers who are still on it. They are in order.
-  void keep(Keeper& keeper, const Whereabouts& present);
+  void serialize(Serializer& serializer, const Whereabouts& present);
 
  private:
   history::Going usual(uint32_t index) const {

@@ -38,7 +38,7 @@ class HeldJams {
   // For Places::note_jams.
   std::map<Square, int64_t> ages_s(int32_t now) const;
 
-  void keep(auto& keeper) { keeper(jams_, bridged_until_); }
+  void serialize(auto& serializer) { serializer(jams_, bridged_until_); }
 
  private:
   static constexpr int32_t kNotBegun = INT32_MAX;

@@ -185,9 +185,9 @@ bool JamFloor::is_aside(const Passage& passage) const {
          std::ranges::count(cars | std::views::values, corridors_[segments_.index_of(passage.segment)].corridor) != 0;
 }
 
-void JamFloor::keep(Keeper& keeper) {
-  keeper(cars_, twins_, passes_, aside_);
-  if (keeper.is_loading()) watch_segments();
+void JamFloor::serialize(Serializer& serializer) {
+  serializer(cars_, twins_, passes_, aside_);
+  if (serializer.is_loading()) watch_segments();
 }
 
 void JamFloor::merge_reports(int32_t now) {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/roads_beside.h"
@@ -42,7 +42,7 @@ class JamFloor {
   // This may run while observations are added.
   bool is_aside(const Passage& passage) const;
 
-  void keep(Keeper& keeper);
+  void serialize(Serializer& serializer);
 
  private:
   static constexpr int32_t kNeverPassed = INT32_MIN;

@@ -63,7 +63,7 @@ class Jams {
   // Adds what `restore` needs, as of that call, which must have been given nothing. It leaves out the rim.
   void summarize(std::span<const Vanished> silent, Estimate& out) const;
 
-  void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
+  void serialize(auto& serializer) { serializer(spells_, tunnels_, last_, last_s_); }
 
  private:
   void add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed);

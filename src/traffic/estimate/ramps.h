@@ -54,7 +54,7 @@ class Ramps {
   // Adds a report of a car that is matched to `position`.
   void note_side(const Hold& hold, map::Position position, Side& side) const;
 
-  void keep(auto& keeper) { keeper(besides_); }
+  void serialize(auto& serializer) { serializer(besides_); }
 
  private:
   struct Beside {

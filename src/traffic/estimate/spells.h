@@ -6,7 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
@@ -79,7 +79,7 @@ class Spells {
   void restore(Spell spell);
   void restore(EndedSpell ended);
 
-  void keep(Keeper& keeper);
+  void serialize(Serializer& serializer);
   // Leaves only those passers named who have just passed, or are the last to have got past a car that is held up there.
   void redact(std::span<SavedGate> gates) const;
 
@@ -114,7 +114,7 @@ class Spells {
     int32_t overtaken_left = 0;
   };
   struct Entry {
-    void keep(auto& keeper) { keeper(spell, key, run, side, is_on_ramp); }
+    void serialize(auto& serializer) { serializer(spell, key, run, side, is_on_ramp); }
 
     Spell spell;
     // The driver, or its complement for a late upload of an earlier spell.

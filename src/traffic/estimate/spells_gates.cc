@@ -131,11 +131,11 @@ void Spells::redact(std::span<SavedGate> gates) const {
   for (auto& [index, gate] : gates) redact(index, gate, 0, overtakers);
 }
 
-void Spells::keep(Keeper& keeper) {
-  const Whereabouts overtakers = keeper.redacts() ? last_overtakers() : Whereabouts{};
-  gates_.keep(keeper, [&](uint32_t index, Gate& gate) { redact(index, gate, now(), overtakers); });
-  keeper(ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_, blind_,
-         inherited_gaps_, now_s_, reviewed_s_);
+void Spells::serialize(Serializer& serializer) {
+  const Whereabouts overtakers = serializer.redacts() ? last_overtakers() : Whereabouts{};
+  gates_.serialize(serializer, [&](uint32_t index, Gate& gate) { redact(index, gate, now(), overtakers); });
+  serializer(ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_, blind_,
+             inherited_gaps_, now_s_, reviewed_s_);
 }
 
 void Spells::restore(const SavedGate& saved) {

@@ -113,13 +113,13 @@ std::vector<SavedGate> Tunnels::used_gates() const {
   return gates;
 }
 
-void Tunnels::keep(Keeper& keeper) {
-  keeper.redacted(inside_, [this](Inside& inside) {
+void Tunnels::serialize(Serializer& serializer) {
+  serializer.redacted(inside_, [this](Inside& inside) {
     for (auto& [first, cars] : inside) {
       for (Car& car : cars) car.driver = car.heard < spells_.now() - kLastFixKeptS ? 0 : car.driver;
     }
   });
-  keeper(restored_, crossings_);
+  serializer(restored_, crossings_);
 }
 
 bool Tunnels::is_tunnel(uint32_t index) const {

@@ -43,7 +43,7 @@ class Tunnels {
   std::vector<SavedGate> used_gates() const;
   void restore(const AwaitedCar& car);
 
-  void keep(Keeper& keeper);
+  void serialize(Serializer& serializer);
 
  private:
   struct Car {

@@ -103,11 +103,11 @@ class Zones {
   // Passes over those of patches that the region does not have.
   void restore(std::span<const LastingPace> lasting);
 
-  void keep(auto& keeper) {
+  void serialize(auto& serializer) {
     for (Zone& zone : zones_)
-      keeper(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s,
-             zone.unfed_s, zone.is_left_to_vendor);
-    for (Patch& patch : patches_) keeper(patch.recent, patch.lasting, patch.queueing, patch.faded_s);
+      serializer(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s,
+                 zone.unfed_s, zone.is_left_to_vendor);
+    for (Patch& patch : patches_) serializer(patch.recent, patch.lasting, patch.queueing, patch.faded_s);
   }
 
  private:

@@ -54,9 +54,9 @@ std::vector<KnownDriver> Drivers::list(int64_t now_unix_ms) const {
   return all;
 }
 
-void Drivers::keep(Keeper& keeper, Stamp now) {
-  for (Shard& shard : shards_) shard.keep(keeper, now);
-  keeper(silent_lines_, senders_);
+void Drivers::serialize(Serializer& serializer, Stamp now) {
+  for (Shard& shard : shards_) shard.serialize(serializer, now);
+  serializer(silent_lines_, senders_);
 }
 
 Whereabouts Drivers::whereabouts(Stamp now) const {

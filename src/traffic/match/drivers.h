@@ -33,7 +33,7 @@ class Drivers {
   std::vector<KnownDriver> list(int64_t now_unix_ms) const;
   Senders& senders() { return senders_; }
   void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
-  void keep(Keeper& keeper, Stamp now);
+  void serialize(Serializer& serializer, Stamp now);
   // In order.
   Whereabouts whereabouts(Stamp now) const;
 

@@ -161,9 +161,9 @@ void Track::forget_way() {
   headway.forget_way();
 }
 
-void Track::keep(Keeper& keeper) {
+void Track::serialize(Serializer& serializer) {
   std::array<uint8_t, 4> flags{doubts, has_recalled, is_heard_standing, is_halting};
-  keeper(driver, times, clock, flags, trace, meter, holds, headway, losses);
+  serializer(driver, times, clock, flags, trace, meter, holds, headway, losses);
   doubts = flags[0];
   has_recalled = flags[1] != 0;
   is_heard_standing = flags[2] != 0;
@@ -325,8 +325,8 @@ void Matcher::restore(const KnownDriver& known) {
   if (known.times.seen_unix_ms > parting.unix_ms) parting = {.known = known, .unix_ms = known.times.seen_unix_ms};
 }
 
-void Matcher::keep(Keeper& keeper, Stamp now) {
-  keeper.redacted(partings_, [=](auto& partings) {
+void Matcher::serialize(Serializer& serializer, Stamp now) {
+  serializer.redacted(partings_, [=](auto& partings) {
     for (auto& [driver, parting] : partings) {
       if (!is_within(kLastFixKeptS, parting.placed_at, now))
         parting = {.known = parting.known, .unix_ms = parting.unix_ms};

@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/keeper.h"
+#include "base/serializer.h"
 #include "match/follower.h"
 #include "traffic/match/fix_marks.h"
 #include "traffic/match/headway.h"
@@ -38,7 +38,7 @@ struct Track {
   void restart();
   // Leaves no place but its latest matched fix, and the segment that it was then on.
   void forget_way();
-  void keep(Keeper& keeper);
+  void serialize(Serializer& serializer);
   // Fills in a blank summary, all but the rhythm, which its shard knows.
   void summarize(TrackSummary& out) const;
   // These two go on from another owner's track.
@@ -132,7 +132,7 @@ class Matcher {
   // The caller takes from it what it has used.
   Output& output() { return output_; }
 
-  void keep(Keeper& keeper, Stamp now);
+  void serialize(Serializer& serializer, Stamp now);
 
  private:
   // Gives a track what is known of its driver from before, at the first fix that is news.

@@ -334,19 +334,20 @@ void Shard::list_whereabouts(Stamp now, Whereabouts& out) const {
   }
 }
 
-void Shard::keep(Keeper& keeper, Stamp now) {
-  matcher_.keep(keeper, now);
-  keeper.redacted(tracks_, [=](HugeVector<Track>& tracks) {
+void Shard::serialize(Serializer& serializer, Stamp now) {
+  matcher_.serialize(serializer, now);
+  serializer.redacted(tracks_, [=](HugeVector<Track>& tracks) {
     for (Track& track : tracks) {
       if (!track.may_store_way(now)) track.forget_way();
       // Sweeps leave such a track after an outage, or while its fixes fit no road.
       if (track.unix_ms() != 0 && !track.may_store_fix(now)) track.restart();
     }
   });
-  keeper.redacted(marks_, [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
-  keeper.redacted(numbers_, [](auto& numbers) { std::ranges::for_each(numbers, &FixNumbers::forget_place); });
-  keeper(presences_, was_heard_, is_halting_, was_driving_, put_back_);
-  if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
+  serializer.redacted(marks_,
+                      [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
+  serializer.redacted(numbers_, [](auto& numbers) { std::ranges::for_each(numbers, &FixNumbers::forget_place); });
+  serializer(presences_, was_heard_, is_halting_, was_driving_, put_back_);
+  if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {

@@ -63,7 +63,7 @@ class Shard {
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
-  void keep(Keeper& keeper, Stamp now);
+  void serialize(Serializer& serializer, Stamp now);
 
  private:
   // A queued fix and its track, ordered by track and then by arrival.

@@ -31,7 +31,7 @@ class SilentLines {
   // Takes all of a region's silent cars, and reports the standing that has been borne out since the last call.
   Observations review(std::span<const SilentCar> silent);
 
-  void keep(auto& keeper) { keeper(reported_s_); }
+  void serialize(auto& serializer) { serializer(reported_s_); }
 
  private:
   const PieceGraph& graph_;

@@ -1,4 +1,4 @@
-#include "snapshot/service/departures.h"
+#include "snapshot/service/gone_voters.h"
 
 #include "base/timers.h"
 #include "snapshot/service/process.h"
@@ -11,12 +11,12 @@ constexpr Duration kRemembered = 10min;
 
 }  // namespace
 
-void Departures::begin_life(uint64_t life, Instant now) {
+void GoneVoters::begin_life(uint64_t life, Instant now) {
   add(self_.life(), now);
   self_.set_life(life);
 }
 
-void Departures::add(uint64_t life, Instant now) {
+void GoneVoters::add(uint64_t life, Instant now) {
   const auto [entry, is_new] = gone_.try_emplace(life, Gone{now, now});
   entry->second.mentioned = now;
   if (!is_new) return;
@@ -25,19 +25,19 @@ void Departures::add(uint64_t life, Instant now) {
   });
 }
 
-void Departures::add_left(uint64_t life, Instant now) {
+void GoneVoters::add_left(uint64_t life, Instant now) {
   add(life, now);
   gone_.at(life).has_left = true;
 }
 
-void Departures::miss(std::span<const pb::Voter> voters, Instant now) {
+void GoneVoters::miss(std::span<const pb::Voter> voters, Instant now) {
   missing_.clear();
   for (const pb::Voter& voter : voters) {
     if (!examine(voter, now)) missing_.push_back(voter);
   }
 }
 
-void Departures::hear(const pb::Note& note, Instant now) {
+void GoneVoters::hear(const pb::Note& note, Instant now) {
   for (const uint64_t life : note.gone()) add(life, now);
   for (const uint64_t life : note.left()) add_left(life, now);
   for (const pb::Voter& voter : note.missing()) {
@@ -48,7 +48,7 @@ void Departures::hear(const pb::Note& note, Instant now) {
   if (sender != gone_.end() && std::ranges::count(note.gone(), sender->first) == 0) sender->second.asked = now;
 }
 
-void Departures::write(pb::Note& note, Instant now) const {
+void GoneVoters::write(pb::Note& note, Instant now) const {
   note.mutable_missing()->Add(missing_.begin(), missing_.end());
   for (const auto& [life, gone] : gone_) {
     if (life != self_.life() && gone.asked <= now - timers::kLease) continue;
@@ -57,12 +57,12 @@ void Departures::write(pb::Note& note, Instant now) const {
   }
 }
 
-std::optional<Instant> Departures::known_since(uint64_t life) const {
+std::optional<Instant> GoneVoters::known_since(uint64_t life) const {
   const auto found = gone_.find(life);
   return found == gone_.end() ? std::nullopt : std::optional{found->second.since};
 }
 
-bool Departures::examine(const pb::Voter& voter, Instant now) {
+bool GoneVoters::examine(const pb::Voter& voter, Instant now) {
   if (!gone_.contains(voter.life()) && !has_ended(voter, self_)) return false;
   add(voter.life(), now);
   return true;

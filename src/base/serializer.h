@@ -2,7 +2,7 @@
 //
 //   class Gates {
 //    public:
-//     void keep(auto& keeper) { keeper(now_s_, passers_by_segment_); }
+//     void serialize(auto& serializer) { serializer(now_s_, passers_by_segment_); }
 //
 // The bytes mirror the classes, so only a build of the sources that saved them may load them.
 #pragma once
@@ -15,17 +15,17 @@
 
 namespace kestrel {
 
-class Keeper {
+class Serializer {
  public:
-  static Keeper measuring() { return Keeper{Mode::kMeasuring}; }
-  static Keeper saving() { return Keeper{Mode::kSaving, true}; }
+  static Serializer measuring() { return Serializer{Mode::kMeasuring}; }
+  static Serializer saving() { return Serializer{Mode::kSaving, true}; }
   // Saves even what must not be stored. Such bytes may go from one node's memory to another's, but never to a disk.
-  static Keeper saving_unredacted() { return Keeper{Mode::kSaving}; }
+  static Serializer saving_unredacted() { return Serializer{Mode::kSaving}; }
   // Takes what `bytes` gave, or with `add_part` each `part` in turn.
-  static Keeper loading(std::span<const uint8_t> bytes = {});
+  static Serializer loading(std::span<const uint8_t> bytes = {});
   void add_part(std::span<const uint8_t> bytes);
 
-  // Takes objects with a `keep`, plain values with no pointers, and pairs, vectors, sets and maps of any of these.
+  // Takes objects with a `serialize`, plain values with no pointers, and pairs, vectors, sets and maps of any of these.
   void operator()(auto&... values) { (visit(values), ...); }
   // Saves a copy of the value, from which `redact` has taken what must not be stored.
   template <typename T>
@@ -65,7 +65,7 @@ class Keeper {
     size_t bytes_loaded = 0;
   };
 
-  explicit Keeper(Mode mode, bool redacts = false) : mode_(mode), redacts_(redacts) {}
+  explicit Serializer(Mode mode, bool redacts = false) : mode_(mode), redacts_(redacts) {}
 
   void copy(void* values, size_t width, size_t count) {
     size_ += width * count;
@@ -95,7 +95,7 @@ class Keeper {
 };
 
 template <typename Array>
-void Keeper::sparse(Array& items, auto has_changed) {
+void Serializer::sparse(Array& items, auto has_changed) {
   std::vector<uint32_t> steps;
   for (size_t index = 0, last = 0; !is_loading() && index < items.size(); ++index) {
     if (!has_changed(items[index])) continue;
@@ -110,9 +110,9 @@ void Keeper::sparse(Array& items, auto has_changed) {
 }
 
 template <typename T>
-void Keeper::visit(T& value) {
-  if constexpr (requires { value.keep(*this); }) {
-    value.keep(*this);
+void Serializer::visit(T& value) {
+  if constexpr (requires { value.serialize(*this); }) {
+    value.serialize(*this);
   } else if constexpr (std::is_trivially_copyable_v<T>) {
     static_assert(!std::is_pointer_v<T>);
     visit_plain(std::span{&value, 1});
@@ -129,7 +129,7 @@ void Keeper::visit(T& value) {
       std::vector<uint8_t> flags(value.begin(), value.end());
       copy(flags.data(), 1, flags.size());
       value.assign(flags.begin(), flags.end());
-    } else if constexpr (std::is_trivially_copyable_v<Item> && !requires(Item item) { item.keep(*this); }) {
+    } else if constexpr (std::is_trivially_copyable_v<Item> && !requires(Item item) { item.serialize(*this); }) {
       visit_plain(std::span{value.data(), value.size()});
     } else {
       for (Item& item : value) visit(item);
@@ -139,7 +139,7 @@ void Keeper::visit(T& value) {
 
 // Padding, and an empty optional, hold whatever was in that memory before. They are saved as zeros.
 template <typename T>
-void Keeper::visit_plain(std::span<T> values) {
+void Serializer::visit_plain(std::span<T> values) {
   if (mode_ != Mode::kSaving) return copy(values.data(), sizeof(T), values.size());
   for (T value : values) {
 #if __has_builtin(__builtin_clear_padding)
@@ -155,7 +155,7 @@ void Keeper::visit_plain(std::span<T> values) {
 // A hashed one is saved in the order of its keys, so that equal contents give equal bytes. It may come back in another
 // order, apart from items with one key: a hashed table puts each of those before the others.
 template <typename Item, typename Set>
-void Keeper::visit_keyed(Set& items) {
+void Serializer::visit_keyed(Set& items) {
   constexpr bool kIsHashed = requires { typename Set::hasher; };
   std::vector<Item> listed(items.begin(), items.end());
   if constexpr (kIsHashed && requires { typename Set::mapped_type; }) {

@@ -1,4 +1,4 @@
-#include "query/matrix/fleet_job.h"
+#include "query/matrix/mixed_matrix_job.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ namespace kestrel::query {
 namespace {
 
 using Response = v1::MatrixResponse;
-using Rows = FleetJob::Rows;
+using Rows = MixedMatrixJob::Rows;
 template <typename T>
 using List = google::protobuf::RepeatedPtrField<T>;
 
@@ -118,11 +118,11 @@ void list_points_without_answers(std::span<const Rows> all, size_t columns, Resp
 
 }  // namespace
 
-FleetJob::FleetJob(const Staged& staged, const Request& request) : request_(request) {
+MixedMatrixJob::MixedMatrixJob(const Staged& staged, const Request& request) : request_(request) {
   is_mixed(request) ? share_out(staged) : start(whole_, staged, request);
 }
 
-FleetJob::FleetJob(const Staged& staged, const Request& request, Snapped&& snapped) : request_(request) {
+MixedMatrixJob::MixedMatrixJob(const Staged& staged, const Request& request, Snapped&& snapped) : request_(request) {
   if (is_mixed(request)) {
     share_out(staged);
   } else {
@@ -130,7 +130,7 @@ FleetJob::FleetJob(const Staged& staged, const Request& request, Snapped&& snapp
   }
 }
 
-void FleetJob::share_out(const Staged& staged) {
+void MixedMatrixJob::share_out(const Staged& staged) {
   ByProfile<std::vector<int>> sources;
   const Profile of_call = profile_in(request_);
   for (int i = 0; i < request_.sources_size(); ++i) sources[profile_in(request_.sources(i), of_call)].push_back(i);
@@ -148,13 +148,13 @@ void FleetJob::share_out(const Staged& staged) {
   }
 }
 
-bool FleetJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+bool MixedMatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
   if (whole_) return whole_->solve_here(costs, search);
   for (Share& share : shares_) share.is_solved = share.job->solve_here(costs, search);
   return std::ranges::all_of(shares_, &Share::is_solved);
 }
 
-net::Task<Result<>> FleetJob::solve(AcrossRegions& regions) {
+net::Task<Result<>> MixedMatrixJob::solve(AcrossRegions& regions) {
   if (whole_) co_return co_await whole_->solve(regions);
   for (Share& share : shares_) {
     if (share.is_solved) continue;
@@ -165,7 +165,7 @@ net::Task<Result<>> FleetJob::solve(AcrossRegions& regions) {
   co_return Result<>{};
 }
 
-Response FleetJob::join(std::span<Rows> all) const {
+Response MixedMatrixJob::join(std::span<Rows> all) const {
   const int columns = request_.targets_size();
   const int pairs = request_.sources_size() * columns;
   Response whole;

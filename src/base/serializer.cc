@@ -1,4 +1,4 @@
-#include "base/keeper.h"
+#include "base/serializer.h"
 
 #include <algorithm>
 #include <array>
@@ -78,13 +78,13 @@ void copy_spaced(const uint8_t* from, size_t from_step, uint8_t* to, size_t to_s
 
 }  // namespace
 
-Keeper Keeper::loading(std::span<const uint8_t> bytes) {
-  Keeper keeper{Mode::kLoading};
-  keeper.add_part(bytes);
-  return keeper;
+Serializer Serializer::loading(std::span<const uint8_t> bytes) {
+  Serializer serializer{Mode::kLoading};
+  serializer.add_part(bytes);
+  return serializer;
 }
 
-void Keeper::add_part(std::span<const uint8_t> bytes) {
+void Serializer::add_part(std::span<const uint8_t> bytes) {
   for (Header header; bytes.size() >= sizeof header;) {
     std::memcpy(&header, bytes.data(), sizeof header);
     const size_t size = size_t{header.width} * header.rows;
@@ -98,7 +98,7 @@ void Keeper::add_part(std::span<const uint8_t> bytes) {
   has_run_out_ |= !bytes.empty();
 }
 
-std::vector<std::span<const Keeper::Piece>> Keeper::pieces_by_part() const {
+std::vector<std::span<const Serializer::Piece>> Serializer::pieces_by_part() const {
   std::vector<std::span<const Piece>> parts;
   for (size_t first = 0, end = 0; first < pieces_.size(); first = end) {
     for (size_t size = 0; end < pieces_.size() && size < kPartBytes;) size += pieces_[end++].rows.size();
@@ -107,7 +107,7 @@ std::vector<std::span<const Keeper::Piece>> Keeper::pieces_by_part() const {
   return parts;
 }
 
-std::vector<uint8_t> Keeper::part(size_t index) const {
+std::vector<uint8_t> Serializer::part(size_t index) const {
   const std::span<const Piece> pieces = pieces_by_part().at(index);
   size_t size = 0;
   for (const Piece& piece : pieces) size += sizeof(Header) + piece.rows.size();
@@ -121,7 +121,7 @@ std::vector<uint8_t> Keeper::part(size_t index) const {
   return bytes;
 }
 
-std::vector<uint8_t> Keeper::bytes() const {
+std::vector<uint8_t> Serializer::bytes() const {
   std::vector<uint8_t> bytes;
   for (size_t index = 0; index < parts(); ++index) {
     const std::vector<uint8_t> more = part(index);
@@ -130,16 +130,18 @@ std::vector<uint8_t> Keeper::bytes() const {
   return bytes;
 }
 
-bool Keeper::has_loaded_all() const { return !has_run_out_ && size_ == loadable_; }
+bool Serializer::has_loaded_all() const { return !has_run_out_ && size_ == loadable_; }
 
-Keeper::Table& Keeper::table_of(size_t width) {
+Serializer::Table& Serializer::table_of(size_t width) {
   if (width >= tables_.size()) tables_.resize(width + 1);
   return tables_[width];
 }
 
-void Keeper::copy(std::span<uint8_t> bytes, size_t width) { is_loading() ? load(bytes, width) : save(bytes, width); }
+void Serializer::copy(std::span<uint8_t> bytes, size_t width) {
+  is_loading() ? load(bytes, width) : save(bytes, width);
+}
 
-void Keeper::save(std::span<const uint8_t> bytes, size_t width) {
+void Serializer::save(std::span<const uint8_t> bytes, size_t width) {
   Table& table = table_of(width);
   while (!bytes.empty()) {
     if (table.pieces.empty() || pieces_[table.pieces.back()].rows.size() + width > kPieceBytes) {
@@ -157,7 +159,7 @@ void Keeper::save(std::span<const uint8_t> bytes, size_t width) {
 }
 
 // Each piece is freed once it has been loaded, so that the state is not in memory twice.
-void Keeper::load(std::span<uint8_t> bytes, size_t width) {
+void Serializer::load(std::span<uint8_t> bytes, size_t width) {
   Table& table = table_of(width);
   while (!bytes.empty() && table.pieces_loaded < table.pieces.size()) {
     std::vector<uint8_t>& rows = pieces_[table.pieces[table.pieces_loaded]].rows;
@@ -173,7 +175,7 @@ void Keeper::load(std::span<uint8_t> bytes, size_t width) {
   has_run_out_ |= !bytes.empty();
 }
 
-size_t Keeper::count(size_t items) {
+size_t Serializer::count(size_t items) {
   auto stored = static_cast<uint32_t>(items);
   copy(&stored, sizeof stored, 1);
   has_run_out_ |= is_loading() && stored > loadable_;

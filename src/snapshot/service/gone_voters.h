@@ -15,9 +15,9 @@ namespace kestrel::snapshot {
 // may be granting beyond a cut. Nor is a drain, a change of members, or a new node at its URL.
 //
 // Notes ask after missing voters, and whoever knows or can prove that one is gone says so.
-class Departures {
+class GoneVoters {
  public:
-  explicit Departures(pb::Voter self) : self_(std::move(self)) {}
+  explicit GoneVoters(pb::Voter self) : self_(std::move(self)) {}
 
   // This node goes on in another life, and its last is gone.
   void begin_life(uint64_t life, Instant now);

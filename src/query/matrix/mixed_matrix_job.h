@@ -9,7 +9,7 @@ namespace kestrel::query {
 
 // The Job of a Matrix call, whose sources may have profiles of their own. No road joins two profiles, so the sources of
 // each make one MatrixJob with all the targets, and all of those run under the same costs.
-class FleetJob {
+class MixedMatrixJob {
  public:
   using Request = v1::MatrixRequest;
   using Response = v1::MatrixResponse;
@@ -20,9 +20,9 @@ class FleetJob {
     Response response;
   };
 
-  FleetJob(const Staged& staged, const Request& request);
+  MixedMatrixJob(const Staged& staged, const Request& request);
   // For a request whose points have been snapped under these costs. Those of a mixed fleet need not be.
-  FleetJob(const Staged& staged, const Request& request, Snapped&& snapped);
+  MixedMatrixJob(const Staged& staged, const Request& request, Snapped&& snapped);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -59,6 +59,6 @@ class FleetJob {
   std::list<Share> shares_;
   std::vector<RegionId> regions_;
 };
-static_assert(Job<FleetJob>);
+static_assert(Job<MixedMatrixJob>);
 
 }  // namespace kestrel::query
