@@ -15,7 +15,19 @@ read four pages. There was no tutorial, and some figures stood in two places and
 
 The packages lack the journal and the source, so links to those become plain paths when the pages are installed.
 
-The rest of this file keeps the reasons, limits and finer rules that left the manual. They describe 0.9.0.
+## Plain sentences
+
+That cut squeezed as much as it left out. A trial of 0.10.0 as a new user had to read many sentences twice, met words such as seal, quorum and slot with no explanation, and found a damaged week ahead of vendors' speeds.
+So the pages were written again for 0.11.0. Each starts with its purpose, explains a term where it first appears, and puts daily use first.
+
+Full sentences take more words, and [the finer rules](finer-rules.md) left to pay for them. The 27 pages on use and design went from 34,600 words to about 32,500.
+No page was split or renamed, since headers, protos and the journal link to their headings. The pages on use lost least, as nearly all that they hold is a limit or a default that somebody relies on.
+
+**Sizes for one city.** Porto's 157,000 segments ran under `kestrel up --traffic 2` on two shared cores, with `simulate --drivers 10000` and `load --via http` at 100 matching calls, 200 trips and 200 routes a second. This is one run, read from `/proc` between its 120th and 420th second.
+The eight nodes took 0.22 cores and 0.8 GB in all, and no call failed. Each ingest node wrote 26.7 GB a day, and the others 0.1 or less. With 500 drivers it was [9 GB](probe-log.md#a-small-town).
+The manual's rule for large fleets is from an earlier soak of 38 minutes, in which each ingest node wrote 580 GB a day at 297,000 probes a second. That was not run again. A small fleet writes more for each probe, probably for its whole checkpoints.
+
+The rest of this file keeps the reasons, limits and finer rules that left the manual in the first cut. They describe 0.9.0.
 
 ## Calls and clients
 
