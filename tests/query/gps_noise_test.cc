@@ -149,7 +149,7 @@ TEST_P(GpsNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
       const double plain_share = share_changed(map::kFirstSnapRule, with_heading, as_source);
       fmt::print("{}, {} {} a heading: {:.3f}% changed, and {:.3f}% by the first rule\n", GetParam(),
                  as_source ? "sources" : "targets", with_heading ? "with" : "without", 100 * share, 100 * plain_share);
-      // Nothing in such a fix tells the side of a barrier, and docs/snapping.md gives this rate.
+      // Nothing in such a fix tells the side of a barrier, and docs/measurements.md gives this rate.
       const bool has_no_side = as_source && !with_heading;
       EXPECT_LT(share, kMostLargeChanges * (has_no_side ? 1.5 : 1));
       EXPECT_GT(plain_share, kMostLargeChanges) << "the test would miss a rule that knows no junctions";
