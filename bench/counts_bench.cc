@@ -6,12 +6,10 @@
 #include <thread>
 
 #include "bench/followed_fleet.h"
-#include "bench/workload.h"
+#include "bench/staged.h"
 #include "cli/command.h"
 #include "net/asio/asio_loop.h"
-#include "overlay/labels.h"
 #include "query/engine/engine.h"
-#include "snapshot/format.h"
 #include "tools/check/score/local_engine.h"
 #include "tools/sim/simulation.h"
 
@@ -67,32 +65,6 @@ void count_probes(const map::Map& map) {
   });
 }
 
-query::StagedPtr stage(const map::Map& map) {
-  const IdVector<SegmentId, map::Speed> speeds = Workload{map, kSeed}.speeds(0);
-  const auto snapshot = std::make_shared<snapshot::Snapshot>();
-  snapshot->manifest.set_id(1);
-  snapshot->manifest.set_version(snapshot::kManifestVersion);
-  query::Staged staged{snapshot};
-  overlay::Borders borders;
-  for (const RegionId region : map.regions()) {
-    const IdRange<SegmentId> segments = map.region(region).segments;
-    const auto layout = std::make_shared<const overlay::RegionLayout>(map, region);
-    const auto costs = customize(layout, std::span{&speeds[segments.first], segments.size()});
-    staged.costs.regions.add(costs);
-    staged.costs.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(layout), costs));
-    borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*costs)));
-    snapshot->freshness.add({BootClock::now(), BootClock::now()});
-    std::set<Square> squares;
-    for (const SegmentId id : segments) squares.insert(Square::at(map.junction(map.segment(id).tail)));
-    std::vector<SquareFeed> feeds(squares.size());
-    std::ranges::transform(squares, feeds.begin(), [](Square square) { return SquareFeed{square}; });
-    snapshot::set_places(feeds, *snapshot->manifest.add_seals());
-  }
-  snapshot->index_places();
-  staged.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
-  return std::make_shared<const query::Staged>(std::move(staged));
-}
-
 // From a request's protobuf bytes to its reply's.
 template <typename Response>
 void count_calls(std::string_view name, size_t calls, query::Engine& engine, const auto& draw) {
@@ -146,7 +118,7 @@ int run(const Options& options) {
   count_probes(map);
 
   query::Shelf shelf;
-  const query::StagedPtr staged = stage(map);
+  const query::StagedPtr staged = stage(map, kSeed);
   shelf.put(staged);
   shelf.set_in_service(1);
   const sim::Places places{map};
