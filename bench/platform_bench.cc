@@ -65,7 +65,8 @@ template <typename Request, typename Response>
 
 // Each kind lacks one more thing than the one before.
 std::vector<std::pair<std::string, Bodies>> draw_matching_calls(PlatformCalls& platform, size_t calls) {
-  std::vector<std::pair<std::string, Bodies>> kinds{{"via_us", {}}, {"distances_us", {}}, {"hints_us", {}}, {"plain_us", {}}};
+  std::vector<std::pair<std::string, Bodies>> kinds{
+      {"via_us", {}}, {"distances_us", {}}, {"hints_us", {}}, {"plain_us", {}}};
   size_t finishing = 0;
   for (size_t drawn = 0; drawn < calls; ++drawn) {
     v1::MatrixRequest call = platform.matching_call();

@@ -45,6 +45,23 @@ TEST_F(DijkstraTest, AClosedSegmentCanBeLeftButNotEntered) {
 
 TEST_F(DijkstraTest, AnIslandHasNoAnswer) { EXPECT_EQ(seconds("AB", 0.5, "GH", 0.5), kNoAnswer); }
 
+TEST_F(DijkstraTest, GivesTheShortestAndTheLongestOfEquallyFastPaths) {
+  // The way by C takes as long as that straight down to E.
+  const Weights weights = [&](SegmentId id) { return map::Weight{town_.name(id) == "BE" ? 30'000U : 10'000U}; };
+  const std::vector<Positions> from(2, {town_.position("AB", 0)}), to(2, {town_.position("ED", 1)});
+  const auto length_cm = [&](std::initializer_list<const char*> names) {
+    int64_t sum = 0;
+    for (const char* name : names) sum += town_.map().segment(town_.segment(name)).length_cm;
+    return sum;
+  };
+  // With fewer targets than sources it searches backwards.
+  for (const size_t targets : {1, 2}) {
+    const Lengths lengths = dijkstra_.fastest(weights, from, std::span{to}.first(targets)).front().lengths;
+    EXPECT_EQ(lengths.least_cm, length_cm({"AB", "BE", "ED"}));
+    EXPECT_EQ(lengths.most_cm, length_cm({"AB", "BC", "CF", "FE", "ED"}));
+  }
+}
+
 TEST(Dijkstra, SearchesBackwardsAndToManyAsItDoesPairByPair) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     const map::Map map = test::random_map(seed);

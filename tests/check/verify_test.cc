@@ -128,6 +128,17 @@ TEST_F(VerifyTest, CatchesWrongTimes) {
   EXPECT_THAT(difference_in(matrix(20'000, 5)), HasSubstr("Dijkstra finds -1"));
 }
 
+TEST_F(VerifyTest, CatchesWrongDistancesInAMatrix) {
+  RecordLine line = matrix();
+  line.mutable_matrix()->mutable_request()->set_with_distances(true);
+  EXPECT_THAT(difference_in(line), HasSubstr("0 distances for 2 pairs"));
+  line.mutable_matrix()->mutable_answer()->add_distances_m(200.01);
+  line.mutable_matrix()->mutable_answer()->add_distances_m(-1);
+  EXPECT_THAT(difference_in(line), HasSubstr("answered 200.01 m, but Dijkstra finds 200"));
+  line.mutable_matrix()->mutable_answer()->set_distances_m(0, 200);
+  EXPECT_EQ(verify_lines({line}).distances(), 2);
+}
+
 TEST_F(VerifyTest, CatchesAnAnswerThatNamesTheWrongSnapshot) {
   RecordLine line = matrix();
   line.mutable_matrix()->mutable_answer()->mutable_snapshot()->set_id(kJammed);

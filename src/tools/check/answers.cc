@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <set>
 
 #include "client/points.h"
@@ -61,16 +60,12 @@ class Checker {
     return std::move(*this);
   }
 
-  Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
+  Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1, distances_, pairs_by_via_}; }
 
   std::vector<int64_t> least_times(const sim::pb::RecordLine& call) {
     if (call.has_route()) return {least_ms(call.route().request())};
-    const v1::MatrixRequest& request = call.matrix().request();
-    std::vector<int64_t> times = dijkstra_.matrix(weights_, place_sources(request), place_targets(request));
-    for (int pair = 0; pair < std::ssize(times); ++pair) {
-      const v1::Point& source = request.sources(pair / request.targets_size());
-      if (!source.via().empty()) times[pair] = least_ms_by_via(source, request.targets(pair % request.targets_size()));
-    }
+    std::vector<int64_t> times;
+    for (const Fastest& pair : fastest(call.matrix().request())) times.push_back(pair.time_ms);
     return times;
   }
 
@@ -85,7 +80,16 @@ class Checker {
     return alike;
   }
 
-  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const int64_t> times) {
+  std::vector<Fastest> fastest(const v1::MatrixRequest& request) {
+    std::vector<Fastest> pairs = dijkstra_.fastest(weights_, place_sources(request), place_targets(request));
+    for (int pair = 0; pair < std::ssize(pairs); ++pair) {
+      const v1::Point& source = request.sources(pair / request.targets_size());
+      if (!source.via().empty()) pairs[pair] = fastest_by_via(source, request.targets(pair % request.targets_size()));
+    }
+    return pairs;
+  }
+
+  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const Fastest> pairs) {
     const std::vector<Positions> sources = place_sources(request);
     if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
     const std::vector<Positions> targets = place_targets(request);
@@ -98,20 +102,21 @@ class Checker {
       return difference("{} points are listed as off the map, but {} are", answer.unplaced_size(), unplaced);
     }
 
-    if (std::ssize(times) != answer.durations_ms_size()) {
-      return difference("{} times for {} pairs", answer.durations_ms_size(), times.size());
+    if (std::ssize(pairs) != answer.durations_ms_size()) {
+      return difference("{} times for {} pairs", answer.durations_ms_size(), pairs.size());
     }
-    for (size_t pair = 0; pair < times.size(); ++pair) {
-      int64_t right_ms = times[pair];
-      for (const v1::Point& via : request.sources(static_cast<int>(pair / targets.size())).via())
-        right_ms += times[pair] == kNoAnswer ? 0 : via.dwell_ms();
+    for (size_t pair = 0; pair < pairs.size(); ++pair) {
+      const v1::Point& source = request.sources(static_cast<int>(pair / targets.size()));
+      int64_t right_ms = pairs[pair].time_ms;
+      for (const v1::Point& via : source.via()) right_ms += right_ms == kNoAnswer ? 0 : via.dwell_ms();
+      pairs_by_via_ += source.via().empty() ? 0 : 1;
       if (right_ms == answer.durations_ms(static_cast<int>(pair))) continue;
       return difference("source {} to target {}: answered {} ms, but Dijkstra finds {}", pair / targets.size(),
                         pair % targets.size(), answer.durations_ms(static_cast<int>(pair)), right_ms);
     }
-    pairs_ = times.size();
-    pairs_without_answer_ = std::ranges::count(times, kNoAnswer);
-    return {};
+    pairs_ = pairs.size();
+    pairs_without_answer_ = std::ranges::count(pairs, kNoAnswer, &Fastest::time_ms);
+    return request.with_distances() ? has_distances(answer, pairs, targets.size()) : Result<>{};
   }
 
   Result<> route(const v1::RouteRequest& request, const v1::RouteResponse& answer) {
@@ -178,6 +183,24 @@ class Checker {
  private:
   SegmentId on_map(SegmentId id) const { return closures::on_map(map_, id); }
 
+  // Where paths of different lengths are fastest, any length between theirs passes.
+  Result<> has_distances(const v1::MatrixResponse& answer, std::span<const Fastest> pairs, size_t columns) {
+    if (std::ssize(pairs) != answer.distances_m_size())
+      return difference("{} distances for {} pairs", answer.distances_m_size(), pairs.size());
+    for (size_t pair = 0; pair < pairs.size(); ++pair) {
+      const auto [least_cm, most_cm] = pairs[pair].time_ms == kNoAnswer ? Lengths{-100, -100} : pairs[pair].lengths;
+      if (least_cm > most_cm) continue;
+      const double stated_m = answer.distances_m(static_cast<int>(pair));
+      const double nearest_m = std::clamp(stated_m, least_cm / 100.0, most_cm / 100.0);
+      if (!(std::abs(stated_m - nearest_m) <= kDistanceToleranceM)) {
+        return difference("source {} to target {}: answered {} m, but Dijkstra finds {}", pair / columns,
+                          pair % columns, stated_m, nearest_m);
+      }
+      ++distances_;
+    }
+    return {};
+  }
+
   Positions starts_of(const v1::RouteRequest& request) const {
     if (!arrived_) return departures_at(map_, request.points(0), rule_, weights_.barriers());
     return departures_after(map_, *arrived_, request.continue_straight(), request.points(0), rule_,
@@ -238,36 +261,50 @@ class Checker {
   }
 
   // With no dwells.
-  int64_t least_ms_by_via(const v1::Point& source, const v1::Point& target) {
+  Fastest fastest_by_via(const v1::Point& source, const v1::Point& target) {
     v1::RouteRequest route;
     route.set_continue_straight(true);
     *route.add_points() = source;
     route.mutable_points()->MergeFrom(source.via());
     *route.add_points() = target;
-    return Checker{map_.of(profile_in(source, map_.profile())), weights_, dijkstra_, rule_, false}.least_ms(route);
+    return Checker{map_.of(profile_in(source, map_.profile())), weights_, dijkstra_, rule_, false}.fastest(route);
   }
 
-  // The least time past all points.
-  int64_t least_ms(const v1::RouteRequest& request) {
-    if (request.points().empty()) return kNoAnswer;
+  int64_t least_ms(const v1::RouteRequest& request) { return fastest(request).time_ms; }
+
+  // Past all points.
+  Fastest fastest(const v1::RouteRequest& request) {
+    if (request.points().empty()) return {};
     // Less one for each shut-in stop, and then the time.
     using Cost = std::pair<int, int64_t>;
-    constexpr Cost kNever{1, 0};
-    std::vector<std::pair<Cost, Positions>> cars{{{}, starts_of(request)}};
+    static constexpr Cost kNever{1, 0};
+    struct Car {
+      void offer(Cost other, Lengths its_lengths) {
+        if (other < cost) *this = {departures, other};
+        if (other == cost) lengths.add(its_lengths);
+      }
+
+      Positions departures;
+      Cost cost = kNever;
+      Lengths lengths;
+    };
+    std::vector<Car> cars{{starts_of(request), {}, {0, 0}}};
     for (int i = 1; i < request.points_size(); ++i) {
-      std::vector<std::pair<Cost, Positions>> arrived;
+      std::vector<Car> arrived;
       for (const Stop& stop : stops_for(request, i)) {
-        Cost least = kNever;
-        for (const auto& [before, starts] : cars) {
-          const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, stop.arrivals);
-          if (leg_ms != kNoAnswer)
-            least = std::min(least, {before.first - int{stop.is_shut_in}, before.second + leg_ms});
+        Car best{stop.departures};
+        for (const auto& [starts, before, lengths] : cars) {
+          const Fastest leg = dijkstra_.fastest(weights_, {&starts, 1}, {&stop.arrivals, 1}).front();
+          if (leg.time_ms != kNoAnswer)
+            best.offer({before.first - int{stop.is_shut_in}, before.second + leg.time_ms}, lengths.then(leg.lengths));
         }
-        if (least != kNever) arrived.emplace_back(least, stop.departures);
+        if (best.cost != kNever) arrived.push_back(std::move(best));
       }
       cars = std::move(arrived);
     }
-    return cars.empty() ? kNoAnswer : std::ranges::min(cars | std::views::keys).second;
+    Car best;
+    for (const Car& car : cars) best.offer(car.cost, car.lengths);
+    return cars.empty() ? Fastest{} : Fastest{best.cost.second, best.lengths};
   }
 
   static Result<> is_least(int64_t stated_ms, int64_t least_ms) {
@@ -321,6 +358,8 @@ class Checker {
   std::optional<map::Position> arrived_;
   size_t pairs_ = 0;
   size_t pairs_without_answer_ = 0;
+  size_t distances_ = 0;
+  size_t pairs_by_via_ = 0;
   std::set<RegionId> regions_;
 };
 
@@ -333,12 +372,12 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
   const bool is_old = rule.version < 3 && (call.record_version() == 1 || call.record_version() == 2);
   const map::SnapRule& own_rule = is_old ? map::snap_rule_of(call.record_version()) : rule;
   Checker checker = Checker{map.of(profile_of(call)), weights, dijkstra, own_rule, is_old}.of(call);
-  const std::vector<int64_t> least =
-      call.has_matrix() && times.empty() ? checker.least_times(call) : std::vector<int64_t>{};
-  const Result<> checked =
-      call.has_matrix() ? checker.matrix(call.matrix().request(), call.matrix().answer(), times.empty() ? least : times)
-      : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
-                                  : checker.no_route(call.route().request());
+  std::vector<Fastest> pairs;
+  for (const int64_t time_ms : times) pairs.push_back({time_ms});
+  if (call.has_matrix() && times.empty()) pairs = checker.fastest(call.matrix().request());
+  const Result<> checked = call.has_matrix() ? checker.matrix(call.matrix().request(), call.matrix().answer(), pairs)
+                           : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
+                                                       : checker.no_route(call.route().request());
   return checked.map([&] { return checker.coverage(); });
 }
 

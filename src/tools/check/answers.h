@@ -14,11 +14,15 @@ struct Coverage {
   size_t pairs_without_answer = 0;
   // Its points, or its path, lie in more than one region.
   bool crosses_regions = false;
+  // Among a matrix's pairs.
+  size_t distances = 0;
+  size_t pairs_by_via = 0;
 };
 
 // Each point must be where the map places it, and each time the least possible, or -1 where there is none. A route's
-// path must also be legal, and have its stated time, distance and line. The error describes the first difference.
-// The rule is that of the call's snapshot. A matrix under several metrics needs its right `times` given.
+// path must also be legal, and have its stated time, distance and line. A matrix's distance must be that of a fastest
+// path. The error describes the first difference. The rule is that of the call's snapshot. A matrix under several
+// metrics needs its right `times` given, and its distances are not checked.
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                               const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule,
                               std::span<const int64_t> times = {});

@@ -1,6 +1,7 @@
 #include "tools/check/dijkstra.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "base/error.h"
@@ -78,34 +79,48 @@ Dijkstra::Dijkstra(const Arrivals& arrivals)
 
 std::vector<int64_t> Dijkstra::matrix(const Weights& weights, std::span<const Positions> sources,
                                       std::span<const Positions> targets) {
-  std::vector<int64_t> times(sources.size() * targets.size());
-  if (sources.size() <= targets.size()) {
-    for (size_t row = 0; row < sources.size(); ++row) {
-      std::ranges::copy(search(weights, Direction::kForward, sources[row], targets),
-                        times.data() + row * targets.size());
-    }
-  } else {
-    for (size_t column = 0; column < targets.size(); ++column) {
-      const std::vector<int64_t> found = search(weights, Direction::kBackward, targets[column], sources);
-      for (size_t row = 0; row < sources.size(); ++row) times[row * targets.size() + column] = found[row];
-    }
-  }
+  std::vector<int64_t> times;
+  for (const Fastest& pair : search_all(weights, sources, targets, false)) times.push_back(pair.time_ms);
   return times;
 }
 
-std::vector<int64_t> Dijkstra::search(const Weights& weights, Direction direction, const Positions& start,
-                                      std::span<const Positions> ends) {
+std::vector<Fastest> Dijkstra::fastest(const Weights& weights, std::span<const Positions> sources,
+                                       std::span<const Positions> targets) {
+  return search_all(weights, sources, targets, true);
+}
+
+std::vector<Fastest> Dijkstra::search_all(const Weights& weights, std::span<const Positions> sources,
+                                          std::span<const Positions> targets, bool measures) {
+  std::vector<Fastest> pairs(sources.size() * targets.size());
+  if (sources.size() <= targets.size()) {
+    for (size_t row = 0; row < sources.size(); ++row) {
+      std::ranges::copy(search(weights, Direction::kForward, sources[row], targets, measures),
+                        pairs.data() + row * targets.size());
+    }
+  } else {
+    for (size_t column = 0; column < targets.size(); ++column) {
+      const std::vector<Fastest> found = search(weights, Direction::kBackward, targets[column], sources, measures);
+      for (size_t row = 0; row < sources.size(); ++row) pairs[row * targets.size() + column] = found[row];
+    }
+  }
+  return pairs;
+}
+
+std::vector<Fastest> Dijkstra::search(const Weights& weights, Direction direction, const Positions& start,
+                                      std::span<const Positions> ends, bool measures) {
   std::vector<Goal> goals;
   for (const Positions& end : ends) goals.emplace_back(weights, direction, start, end);
   label(weights, direction, start, goals);
 
-  std::vector<int64_t> times;
-  for (const Goal& goal : goals) {
-    const uint64_t best_ms = goal.best_ms(time_ms_);
-    times.push_back(best_ms < kNever ? static_cast<int64_t>(best_ms) : kNoAnswer);
+  std::vector<Fastest> found(ends.size());
+  for (size_t i = 0; i < ends.size(); ++i) {
+    const uint64_t best_ms = goals[i].best_ms(time_ms_);
+    if (best_ms >= kNever) continue;
+    found[i].time_ms = static_cast<int64_t>(best_ms);
+    if (measures) found[i].lengths = measure(weights, direction, start, ends[i], best_ms);
   }
   clear();
-  return times;
+  return found;
 }
 
 std::optional<Path> Dijkstra::path(const Weights& weights, const Positions& source, const Positions& target) {
@@ -133,6 +148,54 @@ void Dijkstra::for_each_before(SegmentId id, const auto& visit) const {
     visit(before);
     if (!map_.segments().contains(id)) visit(closures::arrival_copy_of(map_, before));
   }
+}
+
+void Dijkstra::for_each_next(const Weights& weights, SegmentId id, Direction direction, const auto& visit) const {
+  if (direction == Direction::kForward)
+    return weights.for_each_turn(map_, id, [&](const map::Turn& turn) { visit(turn.to, turn.cost_ms); });
+  for_each_before(id, [&](SegmentId before) {
+    if (const std::optional<uint32_t> turn_ms = weights.turn_ms(map_, before, id)) visit(before, *turn_ms);
+  });
+}
+
+// It goes from the end towards the start, by every turn that uses up exactly a label's time. The greatest label comes
+// first, so all the ways to a segment are known before it is left.
+Lengths Dijkstra::measure(const Weights& weights, Direction direction, const Positions& start, const Positions& end,
+                          uint64_t time_ms) const {
+  const bool starts_at_source = direction == Direction::kForward;
+  const auto segment_of = [&](SegmentId id) -> const map::Segment& { return map_.segment(closures::on_map(map_, id)); };
+  const auto before_cm = [&](map::Position at) -> int64_t { return map::part_cm(segment_of(at.segment), at.offset); };
+  // The time and the length that a trip drives on the segment of one of its ends.
+  const auto part_at = [&](map::Position at, bool is_source) {
+    return is_source ? std::pair{after_ms(weights, at), segment_of(at.segment).length_cm - before_cm(at)}
+                     : std::pair{before_ms(weights, at), before_cm(at)};
+  };
+  const Lengths none_yet{0, 0};
+  Lengths whole;
+  std::map<std::pair<uint32_t, SegmentId>, Lengths, std::greater<>> waiting;
+  for (const map::Position at : end) {
+    const auto [part_ms, part_cm] = part_at(at, !starts_at_source);
+    if (uint64_t{time_ms_[at.segment]} + part_ms == time_ms)
+      waiting[{time_ms_[at.segment], at.segment}].add(none_yet.then(part_cm));
+    for (const map::Position other : start) {
+      const auto [source, target] = starts_at_source ? std::pair{other, at} : std::pair{at, other};
+      if (direct_ms(weights, {source}, {target}) == time_ms)
+        whole.add(none_yet.then(before_cm(target) - before_cm(source)));
+    }
+  }
+  while (!waiting.empty()) {
+    const auto here = waiting.extract(waiting.begin());
+    const Direction back = starts_at_source ? Direction::kBackward : Direction::kForward;
+    for_each_next(weights, here.key().second, back, [&](SegmentId next, uint64_t turn_ms) {
+      if (turn_ms + weights(next).ms() + time_ms_[next] == here.key().first)
+        waiting[{time_ms_[next], next}].add(here.mapped().then(segment_of(next).length_cm));
+      for (const map::Position at : start) {
+        const auto [part_ms, part_cm] = part_at(at, starts_at_source);
+        if (at.segment == next && turn_ms + part_ms == here.key().first) whole.add(here.mapped().then(part_cm));
+      }
+    });
+  }
+  return whole;
 }
 
 // Each step finds a turn that gave a segment its label. Weights are at least 1, so labels fall and the walk ends.
@@ -176,13 +239,7 @@ void Dijkstra::label(const Weights& weights, Direction direction, const Position
 }
 
 void Dijkstra::go_on_from(const Weights& weights, SegmentId id, uint64_t time_ms, Direction direction) {
-  if (direction == Direction::kForward) {
-    weights.for_each_turn(map_, id, [&](const map::Turn& turn) { offer(turn.to, time_ms + turn.cost_ms); });
-    return;
-  }
-  for_each_before(id, [&](SegmentId before) {
-    if (const std::optional<uint32_t> turn_ms = weights.turn_ms(map_, before, id)) offer(before, time_ms + *turn_ms);
-  });
+  for_each_next(weights, id, direction, [&](SegmentId next, uint32_t turn_ms) { offer(next, time_ms + turn_ms); });
 }
 
 void Dijkstra::offer(SegmentId id, uint64_t time_ms) {

@@ -1,6 +1,7 @@
 // Travel times by plain Dijkstra, straight from the definition of an answer. It shares no code with the overlay.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -39,6 +40,23 @@ using Positions = std::vector<map::Position>;
 
 constexpr int64_t kNoAnswer = -1;
 
+// The lengths of the shortest and the longest of some paths. It starts with none.
+struct Lengths {
+  void add(Lengths others) { *this = {std::min(least_cm, others.least_cm), std::max(most_cm, others.most_cm)}; }
+  // Neither may be empty.
+  Lengths then(Lengths rest) const { return {least_cm + rest.least_cm, most_cm + rest.most_cm}; }
+  Lengths then(int64_t rest_cm) const { return then(Lengths{rest_cm, rest_cm}); }
+
+  int64_t least_cm = INT64_MAX;
+  int64_t most_cm = INT64_MIN;
+};
+
+// All the fastest paths between two points.
+struct Fastest {
+  int64_t time_ms = kNoAnswer;
+  Lengths lengths;
+};
+
 // The segments that end at each junction. Immutable. Borrows the map.
 class Arrivals {
  public:
@@ -75,6 +93,10 @@ class Dijkstra {
     return matrix(weights, {&source, 1}, {&target, 1}).front();
   }
 
+  // Likewise, with the lengths.
+  std::vector<Fastest> fastest(const Weights& weights, std::span<const Positions> sources,
+                               std::span<const Positions> targets);
+
   // Nothing if there is no answer.
   std::optional<Path> path(const Weights& weights, const Positions& source, const Positions& target);
 
@@ -83,13 +105,20 @@ class Dijkstra {
   enum class Direction { kForward, kBackward };
   class Goal;
 
-  std::vector<int64_t> search(const Weights& weights, Direction direction, const Positions& start,
-                              std::span<const Positions> ends);
+  std::vector<Fastest> search_all(const Weights& weights, std::span<const Positions> sources,
+                                  std::span<const Positions> targets, bool measures);
+  std::vector<Fastest> search(const Weights& weights, Direction direction, const Positions& start,
+                              std::span<const Positions> ends, bool measures);
+  // Of all the paths that the labels give that time.
+  Lengths measure(const Weights& weights, Direction direction, const Positions& start, const Positions& end,
+                  uint64_t time_ms) const;
   // Leaves the labels in place.
   void label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals);
   void walk_back(const Weights& weights, const Positions& source, Path& path) const;
   // Visits each segment that ends where this one starts.
   void for_each_before(SegmentId id, const auto& visit) const;
+  // Calls visit(a segment, the turn's time) for each turn from this one, or backwards for each turn onto it.
+  void for_each_next(const Weights& weights, SegmentId id, Direction direction, const auto& visit) const;
   void go_on_from(const Weights& weights, SegmentId id, uint64_t time_ms, Direction direction);
   void offer(SegmentId id, uint64_t time_ms);
   void clear();

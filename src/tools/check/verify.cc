@@ -142,6 +142,8 @@ class Verifier {
       verdict_.set_cross_region(verdict_.cross_region() + (found->crosses_regions ? 1 : 0));
       verdict_.set_pairs(verdict_.pairs() + found->pairs);
       verdict_.set_pairs_without_answer(verdict_.pairs_without_answer() + found->pairs_without_answer);
+      verdict_.set_distances(verdict_.distances() + found->distances);
+      verdict_.set_pairs_by_via(verdict_.pairs_by_via() + found->pairs_by_via);
     } else {
       verdict_.set_different(verdict_.different() + 1);
       if (verdict_.differences_size() < kMostDifferencesListed) {
@@ -190,9 +192,11 @@ std::string to_text(const pb::Verdict& verdict) {
   if (verdict.checked() == 0) return text + "FAILED: nothing could be checked\n";
   return text + fmt::format(
                     "{}: {} of {} calls differ from Dijkstra, under {} snapshots\n"
-                    "Right: {} travel times ({} with no answer), {} routes, {} calls across regions\n",
+                    "Right: {} travel times ({} with no answer), {} routes, {} calls across regions\n"
+                    "Of the matrices' times, {} had a distance and {} a via\n",
                     passed(verdict) ? "OK" : "FAILED", verdict.different(), verdict.checked(), verdict.snapshots(),
-                    verdict.pairs(), verdict.pairs_without_answer(), verdict.routes(), verdict.cross_region());
+                    verdict.pairs(), verdict.pairs_without_answer(), verdict.routes(), verdict.cross_region(),
+                    verdict.distances(), verdict.pairs_by_via());
 }
 
 }  // namespace kestrel::check
