@@ -94,3 +94,13 @@ A second try found seven more.
 | A phone's panel hid the pickup, and forgot the tapped driver | The panel grows with the answer, and rows knew only hovering | The map moves if a panel hides a stop, and a click chooses |
 | A phone had no key and no way back | They were hidden for room | They share a card with the views |
 | A reload forgot the view | | It is in the address |
+
+## A third try
+
+| Seen | Cause | Now |
+|---|---|---|
+| A missing toll-free route was "no road", and a toll road "closed" | A node treats avoided roads as closed ones | Only in those two cases, the page asks again with nothing avoided. A reason in the API would have been a new field for one page |
+| A phone's notice hid the route and its time, and stayed | The panel grew after the map had been moved, and scrolled from the top | The time and the best drivers come first, the map moves after a notice too, and a tap dismisses it. On its side, the panel is at the left |
+| A tapped road's tooltip stayed, with a letter to a line | A finger never moves off, and the box shrank at the edge | It goes after 3 s, and is moved in |
+| A reload or another node forgot the question | Only the view was in the address | The clicks and options are there too. Jam and Burst never are, so that a link gives no order |
+| UTC in the citation; two jams for a double click; no keyboard | | Local time, with the metric's name as its title; the second click is ignored; rows take the focus and keep it |

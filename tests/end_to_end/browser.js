@@ -8,7 +8,7 @@ const args = ['--disable-quic', '--disable-background-networking', '--disable-co
 
 export async function openPage(executablePath) {
   const browser = await chromium.launch({executablePath, args, timeout: PATIENCE_MS});
-  const page = await browser.newPage({viewport: {width: 1100, height: 600}, hasTouch: true});
+  const page = await browser.newPage({viewport: {width: 1100, height: 600}, hasTouch: true, timezoneId: 'Asia/Tokyo'});
   page.setDefaultTimeout(PATIENCE_MS);
   return {browser, page};
 }

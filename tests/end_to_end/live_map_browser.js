@@ -1,7 +1,7 @@
 // Uses the live map of live_map_test.py's town as a person would.
 // usage: node live_map_browser.js CHROMIUM URL TOKEN SECRET ROAD_NAME NODE_PID
 // The last step kills that node. With SCREENSHOTS set to a folder, each step leaves one there.
-/* global document, map */
+/* global document, innerWidth, map */
 import assert from 'node:assert/strict';
 
 import {openPage, PATIENCE_MS} from './browser.js';
@@ -90,12 +90,75 @@ async function findsARoute() {
   await page.locator('#detail', {hasText: /^for 6\d\d m$/}).waitFor();
   await drawn('route-14', 1);
 
-  await page.fill('[name=depart]', new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 16));
+  // The browser's zone is nine hours east of UTC.
+  const day = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
+  await page.fill('[name=depart]', `${day}T17:10`);
   await choose('tolls');
-  await page.locator('#citation', {hasText: /no-toll,.*0Z(, [\d.]+ (s|min) old)?$/}).waitFor();
+  await page.locator('#citation', {hasText: /no-toll, traffic of .* 17:00(, [\d.]+ (s|min) old)?$/}).waitFor();
+  assert.equal(await page.getAttribute('#citation', 'title'), `Metric no-toll,${day}T08:00Z`);
   await page.fill('[name=depart]', '');
   await choose('tolls');
   await page.locator('#citation', {hasText: /^Snapshot \d+(, [\d.]+ (s|min) old)?$/}).waitFor();
+}
+
+async function anAvoidedRoadIsNotCalledClosed() {
+  const onTollRoad = [9.973, 45];
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 14}), onTollRoad);
+  await choose('Route');
+  await click([9.98, 45]);
+  await choose('tolls');
+  await click(onTollRoad);
+  await page.locator('#remark', {hasText: /^B is on a road that is avoided/}).waitFor();
+}
+
+async function theQuestionAndItsOptionsOutliveAReload() {
+  const [detail, {hash}] = [await page.textContent('#detail'), new URL(page.url())];
+  await page.reload();
+  await findMap();
+  await page.locator('#citation', {hasText: 'no-toll'}).waitFor();
+  assert.equal(await page.textContent('#detail'), detail);
+  assert.ok(await page.isChecked('[value=route]'));
+  assert.equal(new URL(page.url()).hash, hash);
+}
+
+// The town has no second town behind its toll, so the node's refusal is made up.
+async function noRouteWithoutTollsIsSaidToBeThat() {
+  const refusal = {status: 404, json: {code: 'not_found', message: 'no route'}};
+  await page.route(/Route/, (route) =>
+    (route.request().postDataJSON().avoid ? route.fulfill(refusal) : route.continue()));
+  await page.locator('#notice', {hasText: 'There is no route without tolls.'}).waitFor();
+  await page.unrouteAll({behavior: 'wait'});
+  await choose('tolls');
+  await page.locator('#answer').waitFor();
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 14}), CENTRE);
+}
+
+async function aDoubleClickIsOneClick() {
+  await choose('Route');
+  await page.mouse.dblclick(...(await pixelOf(CENTRE)));
+  assert.equal((await placesOf('stops')).length, 1);
+}
+
+async function theKeyboardChoosesADriver() {
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#drivers li').nth(2).focus();
+  await page.keyboard.press('Tab');
+  const row = await page.locator('#drivers li').nth(3).elementHandle();
+  await page.waitForFunction((old) => !old.isConnected, row);
+  await page.keyboard.press('Enter');
+  await page.locator('#drivers li:nth-child(4)[aria-current=true]').waitFor();
+}
+
+async function aLinkGivesNoOrder() {
+  let orders = 0;
+  const count = (request) => (orders += /Web\/Order/.test(request.url()));
+  page.on('request', count);
+  await page.goto(`${url}/?tool=jam&at=10,45#14/45/10`);
+  await findMap();
+  await drawn('speeds', 100, 100);
+  page.off('request', count);
+  assert.equal(orders, 0);
 }
 
 async function aTimeThatIsHalfTypedOrPastIsSaidToBe() {
@@ -335,7 +398,7 @@ const placesOf = (source) => page.evaluate(async (id) =>
   (await map.getSource(id).getData()).features.map(({geometry}) => geometry.coordinates), source);
 
 async function aPhoneKeepsThePickupAndTheChosenDriverInView() {
-  await page.reload();
+  await page.goto(`${url}/#14/45/10`);
   await findMap();
   await page.touchscreen.tap(200, (await page.locator('#calls').boundingBox()).y - 30);
   await page.locator('#drivers li').nth(49).waitFor({state: 'attached'});
@@ -349,6 +412,60 @@ async function aPhoneKeepsThePickupAndTheChosenDriverInView() {
   assert.ok(rank > 10 && Math.hypot(lon - driver[0], lat - driver[1]) < 0.002, `rank ${rank}`);
   assert.ok(await isInView(pickup) && await isInView(driver));
 }
+
+const isUncovered = (selector) => page.locator(selector).first().evaluate((shown) => {
+  const {x, y, width, height} = shown.getBoundingClientRect();
+  return shown.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+});
+
+async function aPhoneKeepsAJammedRouteAndItsTimeInView() {
+  const ends = [[10.0025, 44.9985], [10.0025, 45.0015]];
+  await page.tap('#end-jams');
+  await page.locator('#end-jams').waitFor({state: 'hidden'});
+  await page.evaluate(() => void map.jumpTo({center: [10.0025, 44.997], zoom: 14}));
+  await choose('Route');
+  for (const end of ends) await click(end);
+  await page.locator('#detail', {hasText: /^for \d+ m$/}).waitFor();
+  // The start is put just above the panel, which the jam's notice will enlarge.
+  const gapPx = (await page.locator('#calls').boundingBox()).y - (await pixelOf(ends[0]))[1];
+  await page.evaluate((px) => void map.panBy([0, -px], {animate: false}), gapPx - 20);
+  await choose('Jam');
+  await click([10.0025, 45.001]);
+  await page.locator('#notice', {hasText: 'glowing'}).waitFor();
+  for (const end of ends) assert.ok(await isInView(end));
+  assert.ok(await isUncovered('#headline'));
+  await page.tap('#notice');
+  assert.equal(await page.isVisible('#notice'), false);
+  await page.tap('#end-jams');
+}
+
+async function aTappedRoadHasAReadableTooltipThatGoes() {
+  await choose('Match');
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 15}), [9.998, 44.9992]);
+  await drawn('speeds', 5, 100);
+  const [, y] = await pixelOf([10.001, 45]);
+  await page.mouse.move(385, y, {steps: 3});
+  await page.locator('#tooltip').waitFor();
+  const {x, width} = await page.locator('#tooltip').boundingBox();
+  assert.ok(width > 100 && x + width <= await page.evaluate(() => innerWidth) + 1, `${width} px from ${x}`);
+  await choose('Route');
+  await page.touchscreen.tap(385, y);
+  await page.locator('#tooltip').waitFor({state: 'hidden'});
+}
+
+async function aPhoneOnItsSideLeavesRoomForTheMap() {
+  await page.setViewportSize({width: 720, height: 360});
+  await page.evaluate((center) => void map.resize().jumpTo({center, zoom: 14}), CENTRE);
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#drivers li').nth(49).waitFor({state: 'attached'});
+  assert.ok(await isInView((await placesOf('stops'))[0]) && await isInView((await placesOf('drivers'))[0]));
+  assert.ok(await isUncovered('#headline') && await isUncovered('#drivers li'));
+  const isFree = ([x, y]) => document.elementFromPoint(x, y) === map.getCanvas();
+  for (const corner of [[290, 70], [710, 290]]) assert.ok(await page.evaluate(isFree, corner), String(corner));
+}
+
+const turnsThePhoneUpright = () => page.setViewportSize({width: 390, height: 720});
 
 async function aPhoneHasAKeyAndAWayBackFromTheSea() {
   await page.evaluate(() => void map.jumpTo({center: [12, 44]}));
@@ -374,20 +491,26 @@ async function theOtherNodeShowsTheSamePlace() {
   await drawn('speeds', 1);
   assert.notEqual(new URL(page.url()).origin, url);
   assert.equal(new URL(page.url()).hash, hash);
+  assert.equal(new URL(page.url()).searchParams.get('tool'), 'match');
 }
 
 const showsSpeeds = () => choose('Speeds');
 
 try {
   for (const step of [logIn, roadNamesStayText, ranksDrivers, showsAnAreaAndAlternatives, findsARoute,
+    anAvoidedRoadIsNotCalledClosed, theQuestionAndItsOptionsOutliveAReload, noRouteWithoutTollsIsSaidToBeThat,
+    aDoubleClickIsOneClick, theKeyboardChoosesADriver,
     aTimeThatIsHalfTypedOrPastIsSaidToBe, anotherMetricIsNoDelay, aProblemShowsThoughThePanelIsShut,
     roadsStayWhileTilesAreRefused,
     saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
-    jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aClickBesideAStreetTakesTheNearerDirection,
+    jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aLinkGivesNoOrder,
+    aClickBesideAStreetTakesTheNearerDirection,
     aRouteForgetsAStartThatIsNoLongerShown, aSecondPageThatMayOnlyQueryShowsANewJam,
     aJamThatSomebodyElseEndsLeavesNoTrace, anOldErrorLeavesALaterNoticeAlone, aJamShowsOnAStreetThatNobodyDrove,
     showsAJam, showsCellsAndRegions, theViewOutlivesAReload, showsSpeeds, fitsAPhone,
-    aPhoneKeepsThePickupAndTheChosenDriverInView, aPhoneHasAKeyAndAWayBackFromTheSea,
+    aPhoneKeepsThePickupAndTheChosenDriverInView, aPhoneKeepsAJammedRouteAndItsTimeInView,
+    aTappedRoadHasAReadableTooltipThatGoes, aPhoneOnItsSideLeavesRoomForTheMap, turnsThePhoneUpright,
+    aPhoneHasAKeyAndAWayBackFromTheSea,
     aKilledNodeIsNamedAndAnotherOffered, theOtherNodeShowsTheSamePlace]) {
     console.log(step.name);
     await step();

@@ -39,11 +39,12 @@ def grid_town(size=21):
     for way, nodes in enumerate(rows + list(zip(*rows)), 1):
         xml += [f'<way id="{way}">', *(f'<nd ref="{i + 1}"/>' for i in nodes)]
         xml.append(f'<tag k="highway" v="secondary"/><tag k="name" v={quoteattr(ROAD_NAME)}/></way>')
-    # A long dead end leads there from the middle of the west side.
+    # A long dead end with a toll leads there from the middle of the west side.
     street = [size // 2 * size + 1, 1001, 1002]
     xml[1:1] = [f'<node id="{node}" lon="{lon}" lat="45"/>' for node, lon in zip(street[1:], (9.962, 9.955))]
     for way, nodes in ((1001, street[:2]), (1002, street[1:])):
         xml += [f'<way id="{way}">', *(f'<nd ref="{node}"/>' for node in nodes)]
+        xml.append('<tag k="toll" v="yes"/>' if way == 1001 else "")
         xml.append('<tag k="highway" v="residential"/><tag k="access" v="destination"/></way>')
     return "\n".join(xml) + "</osm>"
 

@@ -20,12 +20,17 @@ const TILE_RETRY_MS = 1000;
 export class NodeLost extends Error {}
 
 /** An error that the node has answered with. */
-export class Refusal extends Error {
+class Refusal extends Error {
   /** @param {{code: string, message: string}} reply */
   constructor({code, message}) {
     super(message.startsWith('departUnixMs') ? 'Leave at a time from now to a year ahead.' : message);
     this.code = code;
   }
+}
+
+/** @param {unknown} problem */
+export function isNotFound(problem) {
+  return problem instanceof Refusal && problem.code === 'not_found';
 }
 
 /** @param {number} ms */

@@ -1,6 +1,6 @@
-import {call, Refusal} from './api.js';
+import {isNotFound} from './api.js';
 import {pointFeature, toPoint} from './geo.js';
-import {chosenMetric} from './metric.js';
+import {callUnderMetric} from './metric.js';
 import {remarkOn} from './question.js';
 
 const SECONDS = [600, 300, 120];
@@ -13,9 +13,8 @@ const SECONDS = [600, 300, 120];
 export function areaTool(view, question) {
   /** @param {LonLat} place */
   async function ask(place) {
-    const request = {point: toPoint(place), seconds: SECONDS, ...chosenMetric()};
-    const reply = await call('Isochrone', request).catch((problem) => {
-      throw problem instanceof Refusal && problem.code === 'not_found' ? new Error('Click nearer to a road.') : problem;
+    const reply = await callUnderMetric('Isochrone', {point: toPoint(place), seconds: SECONDS}).catch((problem) => {
+      throw isNotFound(problem) ? new Error('Click nearer to a road.') : problem;
     });
     return {
       snapshot: reply.snapshot,
@@ -30,7 +29,7 @@ export function areaTool(view, question) {
     hint: 'Click a place, to see how far a car gets from it.',
     click(place) {
       view.draw('stops', [pointFeature(place, {label: 'A', fill: '#ffb454'})]);
-      return question.set(() => ask(place));
+      return question.set('area', [place], () => ask(place));
     },
   };
 }

@@ -17,9 +17,14 @@ export function element(tag, className, ...children) {
   return made;
 }
 
-/** As in page.css. */
+/** Whether the screen is small, whichever way up it is held. page.css has the same bounds. */
 export function isPhone() {
-  return matchMedia('(width < 800px)').matches;
+  return matchMedia('(width < 800px) or (height < 500px)').matches;
+}
+
+/** Whether the panels lie above and below the map, and not beside it. */
+export function isUprightPhone() {
+  return matchMedia('(width < 800px) and (height >= 500px)').matches;
 }
 
 /** @param {number} share From 0 to 1. */
@@ -53,21 +58,6 @@ export function onChoice(id, chosen) {
   const report = () => chosen(/** @type {HTMLInputElement} */ (byId(id).querySelector(':checked')).value);
   byId(id).addEventListener('change', report);
   report();
-}
-
-/**
- * Keeps a form's checked radio button in the page's address, so that a reload or a link has it too.
- * @param {string} id
- */
-export function keepChoiceInAddress(id) {
-  for (const input of byId(id).querySelectorAll('input')) {
-    if (new URLSearchParams(location.search).get(input.name) === input.value) input.checked = true;
-    input.onchange = () => {
-      const address = new URL(location.href);
-      address.searchParams.set(input.name, input.value);
-      history.replaceState(null, '', address);
-    };
-  }
 }
 
 /** @param {unknown} problem */

@@ -1,3 +1,4 @@
+import {keptInAddress} from './address.js';
 import {call, NodeLost, pause} from './api.js';
 import {areaTool} from './area_tool.js';
 import {regionLabels, showLoss, showNoStatus, showStatus} from './cluster_panel.js';
@@ -30,7 +31,26 @@ function offerTools(view, tools) {
     } catch (problem) {
       show('notice', messageOf(problem));
     }
+    // A notice makes a phone's panel grow over the map.
+    if (isPhone() && !byId('notice').hidden) view.reveal();
   });
+  byId('notice').onclick = () => show('notice', '');
+}
+
+/**
+ * Repeats the clicks that the address holds, and leaves the map where the address has it.
+ * @param {Question} question
+ * @param {Record<string, Tool>} tools Only those that ask, so that a link can never give an order.
+ */
+async function askAsInAddress(question, tools) {
+  const [name] = keptInAddress('tool');
+  const clicks = keptInAddress('at').map((text) => text.split(',').map(Number));
+  const isPlace = (/** @type {number[]} */ at) => at.length === 2 && Math.abs(at[0]) <= 180 && Math.abs(at[1]) <= 90;
+  if (!Object.hasOwn(tools, name) || clicks.length > 2 || !clicks.every(isPlace)) return;
+  /** @type {HTMLElement} */ (byId('tools').querySelector(`[value=${name}]`)).click();
+  question.holdsMapStill = true;
+  for (const [lon, lat] of clicks) await tools[name].click([lon, lat]);
+  question.holdsMapStill = false;
 }
 
 /**
@@ -82,6 +102,7 @@ async function start() {
   onMetricChange(() => question.askAnew());
   const tools = {match: matchTool(view, question), route: routeTool(view, question), area: areaTool(view, question)};
   offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
+  askAsInAddress(question, tools);
   followCluster(overview.nodeUrl, (status) => {
     if (status.map !== overview.map) reloadOnceMapChanges(overview.map);
     view.draw('regions', regionLabels(status, overview.regions));

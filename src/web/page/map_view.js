@@ -1,6 +1,7 @@
 // The map: its roads, and what is drawn over them.
+import {keepFormInAddress} from './address.js';
 import {fetchTile} from './api.js';
-import {byId, element, isPhone, keepChoiceInAddress, onChoice} from './dom.js';
+import {byId, element, isPhone, isUprightPhone, onChoice} from './dom.js';
 import {nearestOn, toLonLat} from './geo.js';
 import * as maplibre from './maplibre-gl.mjs';
 import {mapStyle, RAMP, STREET_ZOOM, TILE_SCHEME, VIEWS} from './style.js';
@@ -11,6 +12,9 @@ const MARGIN_PX = 24;
 // A click so near to the route means the route.
 const ON_ROUTE_PX = 12;
 const NEAR_ROAD_PX = 5;
+const TOOLTIP_GAP_PX = 14;
+// A finger never moves off a road as a mouse does, so its tooltip goes after this time.
+const TAPPED_TOOLTIP_MS = 3000;
 
 maplibre.addProtocol(TILE_SCHEME, async ({url}, {signal}) =>
   ({data: await fetchTile(url.replace(`${TILE_SCHEME}://`, 'web/tiles/'), signal)}));
@@ -23,9 +27,10 @@ function linesOf({geometry}) {
 
 export class MapView {
   /** @type {Record<string, GeoJSON.Feature[]>} */
-  #drawn = {route: [], stops: []};
+  #drawn = {route: [], stops: [], drivers: []};
   /** @type {{x: number, y: number} | undefined} */
   #pointer;
+  #tooltipEnd = 0;
 
   /** @param {Replies['Overview']} overview */
   constructor(overview) {
@@ -43,18 +48,22 @@ export class MapView {
     });
     this.map.on('mousemove', ({point}) => this.#describeRoadAt(point));
     this.map.on('mouseout', () => this.#describeRoadAt(undefined));
+    this.map.on('touchend', () => {
+      clearTimeout(this.#tooltipEnd);
+      this.#tooltipEnd = setTimeout(() => this.#describeRoadAt(undefined), TAPPED_TOOLTIP_MS);
+    });
     this.map.on('idle', () => this.#describeRoadAt(this.#pointer));
     this.map.getCanvas().style.cursor = 'crosshair';
 
     byId('ramp').style.background = `linear-gradient(to right, ${RAMP.map(([flow, colour]) => `${colour} ${flow}%`)})`;
     byId('whole-map').onclick = () => this.#fit([overview.southWest, overview.northEast].map(toLonLat));
-    keepChoiceInAddress('views');
+    keepFormInAddress('views');
     this.ready = this.map.once('load').then(() => onChoice('views', (view) => this.#showView(view)));
   }
 
-  /** @param {(place: LonLat) => void} clicked */
+  /** @param {(place: LonLat) => void} clicked A double click calls it once. */
   onClick(clicked) {
-    this.map.on('click', ({lngLat}) => clicked(lngLat.wrap().toArray()));
+    this.map.on('click', ({lngLat, originalEvent}) => originalEvent.detail > 1 || clicked(lngLat.wrap().toArray()));
   }
 
   /**
@@ -86,12 +95,13 @@ export class MapView {
   }
 
   /**
-   * Moves the map, if a panel or the edge hides one of the stops or of these places.
+   * Moves the map, if a panel or the edge hides a stop, a part of the route, the best driver or one of these places.
    * @param {LonLat[]} more
    */
   reveal(...more) {
-    const stops = this.#drawn.stops.map(({geometry}) => /** @type {GeoJSON.Point} */ (geometry).coordinates);
-    const places = /** @type {LonLat[]} */ ([...stops, ...more]);
+    const marks = [...this.#drawn.stops, ...this.#drawn.drivers.slice(0, 1)]
+      .map(({geometry}) => /** @type {GeoJSON.Point} */ (geometry).coordinates);
+    const places = /** @type {LonLat[]} */ ([...marks, ...this.#drawn.route.flatMap(linesOf).flat(), ...more]);
     const isClear = (/** @type {LonLat} */ place) => [-MARGIN_PX / 2, MARGIN_PX / 2].every((px) => {
       const {x, y} = this.map.project(place);
       return document.elementFromPoint(x + px, y + px) === this.map.getCanvas();
@@ -106,13 +116,17 @@ export class MapView {
 
   /** @param {LonLat[]} places They are put in the part of the map that the panels leave free. */
   #fit(places, maxZoom = this.map.getMaxZoom()) {
-    const [calls, cluster] = ['calls', 'cluster'].map((id) => byId(id).getBoundingClientRect());
+    const [calls, cluster, legend] = ['calls', 'cluster', 'legend'].map((id) => byId(id).getBoundingClientRect());
     const padding = {top: MARGIN_PX, right: MARGIN_PX, bottom: MARGIN_PX, left: MARGIN_PX};
-    if (isPhone()) {
+    if (isUprightPhone()) {
       padding.top += Math.min(cluster.bottom, calls.top - 3 * MARGIN_PX);
       padding.bottom += innerHeight - calls.top;
     } else {
       padding.left += calls.right;
+      if (isPhone()) {
+        padding.top += legend.bottom;
+        padding.bottom += innerHeight - cluster.top;
+      }
     }
     const bounds = places.reduce((box, place) => box.extend(place), new maplibre.LngLatBounds());
     this.map.fitBounds(bounds, {padding, maxZoom, animate: false});
@@ -148,8 +162,8 @@ export class MapView {
     if (!point || !road) return;
     const {name = '', ...numbers} = road.properties;
     tooltip.replaceChildren(element('strong', '', name), element('p', 'faint', describe(numbers)));
-    tooltip.style.left = `${point.x + 14}px`;
-    tooltip.style.top = `${point.y + 14}px`;
+    tooltip.style.left = `${Math.min(point.x + TOOLTIP_GAP_PX, innerWidth - tooltip.offsetWidth)}px`;
+    tooltip.style.top = `${Math.min(point.y + TOOLTIP_GAP_PX, innerHeight - tooltip.offsetHeight)}px`;
   }
 }
 

@@ -2,7 +2,7 @@
 import {call} from './api.js';
 import {bar, byId, element} from './dom.js';
 import {decodePolyline, lineFeature, moved, pointFeature, toLonLat, toPoint} from './geo.js';
-import {chosenMetric} from './metric.js';
+import {callUnderMetric, chosenMetric} from './metric.js';
 import {change, remarkOn} from './question.js';
 import * as units from './units.js';
 
@@ -23,7 +23,7 @@ export function matchTool(view, question) {
     click(pickup) {
       view.draw('stops', [pointFeature(pickup, {label: 'P', fill: '#ffb454'})]);
       const match = new Match(view, pickup);
-      return question.set(() => match.ask());
+      return question.set('match', [pickup], () => match.ask());
     },
   };
 }
@@ -52,14 +52,17 @@ class Match {
   async ask() {
     const request = {sources: this.sources, targets: [this.pickup], withDistances: true, withPositions: true};
     const metric = chosenMetric();
-    const reply = await call('Matrix', {...request, ...metric});
+    const reply = await callUnderMetric('Matrix', request);
     const ranked = reply.durationsMs
       .map((durationMs, index) =>
         ({index, durationMs, distanceM: reply.distancesM[index], place: toLonLat(reply.sourcePositions[index])}))
       .filter((driver) => driver.durationMs >= 0)
       .sort((a, b) => a.durationMs - b.durationMs);
     if (reply.unplaced?.some(({side}) => side === 'target')) throw new Error('There is no road near that place.');
-    if (ranked.length === 0) throw new Error('No driver can reach that place. Click nearer to a road.');
+    if (ranked.length === 0) {
+      const advice = metric.avoid ? 'Avoid fewer roads, or click elsewhere.' : 'Click nearer to a road.';
+      throw new Error(`No driver can reach that place. ${advice}`);
+    }
     if (this.#first?.metric !== JSON.stringify(metric)) {
       this.#first = {metric: JSON.stringify(metric), ms: reply.durationsMs};
     }
@@ -101,9 +104,14 @@ class Match {
         traceChosen();
         this.view.reveal(driver.place);
       };
+      row.tabIndex = 0;
+      row.onkeydown = ({key}) => void (key === 'Enter' && row.click());
       return row;
     });
+    // Each snapshot replaces the rows, which must not take the keyboard's place in the list away.
+    const focused = [...byId('drivers').children].findIndex((row) => row === document.activeElement);
     byId('drivers').replaceChildren(...rows);
+    rows[focused]?.focus({preventScroll: true});
     byId('drivers').onmouseleave = traceChosen;
     traceChosen();
   }

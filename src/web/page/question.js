@@ -1,6 +1,8 @@
 // The one question on show. It is asked again under each new snapshot, so that its answer can be watched.
+import {keepInAddress} from './address.js';
 import {NodeLost} from './api.js';
 import {byId, element, messageOf, show, withdraw} from './dom.js';
+import {describeMetric} from './metric.js';
 import * as units from './units.js';
 
 /**
@@ -27,6 +29,7 @@ export function change(ms) {
 export function remarkOn(name, {moved = [], offRoad = []}, isIt) {
   const [closed, far] = [moved.find(isIt), offRoad.find(isIt)];
   const away = units.distance((closed ?? far)?.distanceM ?? 0);
+  if (closed?.isAvoided) return `${name} is on a road that is avoided, and was moved ${away} to another.`;
   if (closed) return `${name} is on a closed road, and was moved ${away} to an open one.`;
   return far ? `${name} was moved ${away} to the nearest road.` : '';
 }
@@ -36,6 +39,8 @@ export class Question {
   #current;
   /** @type {{snapshot: Snapshot, askedAt: number} | undefined} */
   #cited;
+  /** While this is set, a new answer does not move the map. */
+  holdsMapStill = false;
 
   /** @param {import('./map_view.js').MapView} view */
   constructor(view) {
@@ -43,16 +48,27 @@ export class Question {
     setInterval(() => this.#cite(), 1000);
   }
 
-  /** @param {() => Promise<Answer>} [ask] With none, there is no question. */
-  set(ask) {
-    this.#current = ask && {ask};
-    this.#erase();
-    return this.refresh();
+  /**
+   * @param {string} tool
+   * @param {LonLat[]} clicks The tool asks the same question if it is given these again.
+   * @param {() => Promise<Answer>} [ask] With none, there is no question yet.
+   */
+  set(tool, clicks, ask) {
+    keepInAddress('tool', [tool]);
+    keepInAddress('at', clicks.map(String));
+    return this.#begin(ask);
   }
 
   askAnew() {
     show('notice', '');
-    return this.set(this.#current?.ask);
+    return this.#begin(this.#current?.ask);
+  }
+
+  /** @param {() => Promise<Answer>} [ask] */
+  #begin(ask) {
+    this.#current = ask && {ask};
+    this.#erase();
+    return this.refresh();
   }
 
   async refresh() {
@@ -75,7 +91,7 @@ export class Question {
       present(answer, asked.firstMs);
       this.#cited = {snapshot: answer.snapshot, askedAt};
       this.#cite();
-      if (isFirst) this.view.reveal();
+      if (isFirst && !this.holdsMapStill) this.view.reveal();
     }
     asked.failure = typeof answer === 'string' ? answer : undefined;
   }
@@ -85,7 +101,9 @@ export class Question {
     const {snapshot, askedAt} = this.#cited;
     const ageMs = Number(snapshot.ageMs ?? 0) + performance.now() - askedAt;
     const hasAge = !snapshot.degraded || Number(snapshot.ageMs) > 0;
-    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, hasAge && `${units.age(ageMs)} old`];
+    const {id, metric = ''} = snapshot;
+    const parts = [`Snapshot ${id}`, describeMetric(metric), hasAge && `${units.age(ageMs)} old`];
+    byId('citation').title = metric && `Metric ${metric}`;
     show('citation', parts.filter(Boolean).join(', '));
   }
 

@@ -1,7 +1,7 @@
-import {call, Refusal} from './api.js';
+import {isNotFound} from './api.js';
 import {show} from './dom.js';
 import {decodePolyline, lineFeature, pointFeature, toPoint} from './geo.js';
-import {chosenMetric} from './metric.js';
+import {callUnderMetric} from './metric.js';
 import {remarkOn} from './question.js';
 import * as units from './units.js';
 
@@ -18,10 +18,8 @@ export function routeTool(view, question) {
 
   /** @param {LonLat[]} ends */
   async function ask(ends) {
-    const request = {points: ends.map(toPoint), alternatives: 2, ...chosenMetric()};
-    const reply = await call('Route', request).catch((problem) => {
-      const isNoRoute = problem instanceof Refusal && problem.code === 'not_found';
-      throw isNoRoute ? new Error('No road joins these two places. Click nearer to a road.') : problem;
+    const reply = await callUnderMetric('Route', {points: ends.map(toPoint), alternatives: 2}).catch((problem) => {
+      throw isNotFound(problem) ? new Error('No road joins these two places. Click nearer to a road.') : problem;
     });
     const {snapshot, durationMs = 0, distanceM = 0, polyline, alternatives = []} = reply;
     const remark = ['A', 'B'].map((name, at) => remarkOn(name, reply, ({index = 0}) => index === at)).join(' ').trim();
@@ -41,7 +39,7 @@ export function routeTool(view, question) {
       const ends = (stops = stops.length === 1 && view.shows(marks) ? [...stops, place] : [place]);
       marks = ends.map((stop, index) => pointFeature(stop, {label: 'AB'[index], fill: '#ffb454'}));
       view.draw('stops', marks);
-      return question.set(ends.length === 2 ? () => ask(ends) : undefined);
+      return question.set('route', ends, ends.length === 2 ? () => ask(ends) : undefined);
     },
   };
 }

@@ -25,6 +25,8 @@ interface Displacement {
   side: string;
   index?: number;
   distanceM?: number;
+  /** The page sets this, if the point was moved only because its road is avoided. */
+  isAvoided?: boolean;
 }
 
 interface Displaced {
