@@ -72,7 +72,7 @@ untuned study that came before this code.
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
 | [Backups](backup.md), [sick nodes](sick-nodes.md), [slow disks](slow-disks.md), [balancers](balancers.md) | A restore's first snapshot; nodes that run badly; plain settings for nginx |
 | [Containers](containers.md) | An image and a chart, tested with no container engine |
-| [The manual](manual.md) | Its shape, and the finer rules that left it |
+| [The manual](manual.md), [finer rules](finer-rules.md) | Its shape, and the finer rules that left it |
 | [Kafka](kafka.md) | Committing an offset only for what is stored |
 | **Checking** | |
 | [One fault harness](one-harness.md) | One list of promises, one recorder and one checker |
