@@ -6,7 +6,7 @@
 
 namespace kestrel::api {
 
-// A net::QuickParser for a Matrix, a Route or a Batch. For points that have only a place, a heading and a hint, it
+// A net::QuickParser for a Matrix, a Place, a Route or a Batch. For the fields that dispatch sends, it
 // takes half of the instructions of the generated code and the check for unknown fields (journal/served-call.md).
 bool parse_usual_call(std::string_view bytes, google::protobuf::Message& request);
 

@@ -14,6 +14,9 @@ using google::protobuf::FieldDescriptor;
 using WireFormat = google::protobuf::internal::WireFormatLite;
 using Field = MessageShape::Field;
 
+// Text is read a word at a time.
+static_assert(std::endian::native == std::endian::little);
+constexpr uint64_t kEachByte = UINT64_MAX / UINT8_MAX;
 // So many fit 64 bits.
 constexpr ptrdiff_t kMostDigits = 19;
 constexpr auto kPowersOfTen = [] {
@@ -76,6 +79,9 @@ class PlainReader {
     if (field.type == FieldDescriptor::TYPE_DOUBLE) return number(at, field.tag);
     if (field.type == FieldDescriptor::TYPE_STRING) return text(at, field.tag);
     if (field.type == FieldDescriptor::TYPE_BOOL) return truth(at, field.tag);
+    if (field.type == FieldDescriptor::TYPE_UINT32) return integer(at, field.tag, UINT32_MAX);
+    if (field.type == FieldDescriptor::TYPE_INT64 || field.type == FieldDescriptor::TYPE_UINT64)
+      return integer(at, field.tag, INT64_MAX);
     if (field.inner == nullptr) return nullptr;
     const size_t start = out_.open(field.tag);
     at = message(at, *field.inner, depth + 1);
@@ -91,8 +97,6 @@ class PlainReader {
 
   // The same, eight at a time.
   static ptrdiff_t add_many_digits(const char*& at, uint64_t& digits) {
-    static_assert(std::endian::native == std::endian::little);
-    constexpr uint64_t kEachByte = UINT64_MAX / UINT8_MAX;
     const char* const first = at;
     for (int count = 8; count == 8; at += count) {
       uint64_t word = 0;
@@ -131,10 +135,32 @@ class PlainReader {
     return at;
   }
 
+  // One that is not negative, with quotes or without.
+  const char* integer(const char* at, uint32_t tag, uint64_t most) {
+    const bool is_quoted = *at == '"';
+    at += int{is_quoted};
+    const bool starts_with_zero = *at == '0';
+    uint64_t digits = 0;
+    const ptrdiff_t count = add_many_digits(at, digits);
+    if (count == 0 || count > kMostDigits || (starts_with_zero && count > 1) || digits > most) return nullptr;
+    add<uint64_t, WireFormat::WriteUInt64NoTagToArray>(tag, digits);
+    return !is_quoted ? at : *at == '"' ? at + 1 : nullptr;
+  }
+
+  // How many of the next eight bytes are printable ASCII, before any quote or backslash.
+  static int plain_letters_at(const char* at) {
+    uint64_t word = 0;
+    std::memcpy(&word, at, sizeof word);
+    // A byte borrows from the next only if it ends the text itself.
+    const uint64_t ends = word | (word + kEachByte) | (word - ' ' * kEachByte) |
+                          ((word ^ '"' * kEachByte) - kEachByte) | ((word ^ '\\' * kEachByte) - kEachByte);
+    return std::countr_zero(ends & 0x80 * kEachByte) / 8;
+  }
+
   const char* text(const char* at, uint32_t tag) {
     if (*at++ != '"') return nullptr;
     const char* const first = at;
-    while (*at >= ' ' && *at <= '~' && *at != '"' && *at != '\\') ++at;
+    for (int count = 8; count == 8; at += count) count = plain_letters_at(at);
     out_.add_text(tag, {first, at});
     return *at == '"' ? at + 1 : nullptr;
   }

@@ -23,7 +23,9 @@ bool expect_as_by_full_reader(const std::string& json) {
 }
 
 TEST(PlainJson, IsReadAsByTheFullReaderWhateverByteIsChanged) {
-  const std::string json = R"( {"calls":[{"matrix": {"sources": [{"lon": -8.61, "lat": 41, "heading": 0.0}, {}],
+  const std::string json = R"( {"calls":[{"matrix": {"sources": [{"lon": -8.61, "lat": 41, "heading": 0.0}, {},
+      {"unixMs": "1799570000000", "previousHint": "longer than a word", "via": [{"dwellMs": 429496729}]}],
+      "minSnapshot": 922337203685477580, "departUnixMs": 0,
       "withDistances": true, "avoid": ["toll"], "targets": [ ], "withRange": false}},
       {"route": {"points": [{"lat": -10.123456789012345678, "hint": "a-b", "lon": -0.0}]}}]} )";
   EXPECT_TRUE(expect_as_by_full_reader<v1::BatchRequest>(json));
