@@ -201,6 +201,15 @@ TEST(Overload, AllIsNormalTwoSecondsAfterAStallThoughCallersRetry) {
   }
 }
 
+// A call that is passed on waits out a slice three times, and its balancer gives it 80 ms.
+TEST(Overload, SlicesOfTripsAreShortWhileMatchingCallsCome) {
+  CrowdedNode node;
+  offer_trips(node, CrowdedNode::channels(1'000), 1.5);
+  node.offer(node.add(CrowdedNode::channels(8)), Urgency::kMatching, 0.005, 0s, kLength);
+  node.run();
+  EXPECT_LT(slowest_ms(node.made(Urgency::kMatching, kSettled, kLength)), 8);
+}
+
 struct TwoCallers {
   explicit TwoCallers(double modest_share) { modest.set_limits({.share = modest_share}); }
 
@@ -239,6 +248,20 @@ TEST(Shares, ACallerWithinItsShareLosesNoCallToAFloodWhichGetsTheRest) {
               0.5 * (1 - load) * to_seconds(kLength - kSettled))
         << "seed " << seed;
   }
+}
+
+// Its line is not calm then, and would give its time to reading the flood.
+TEST(Shares, ACallerThatAStallHasLeftBehindRecoversBesideTheFloodOfASmallerShare) {
+  CrowdedNode node;
+  TwoCallers two{4};
+  CrowdedNode::Callers dispatch = CrowdedNode::pools(30, SIZE_MAX);
+  dispatch.hangs_up = true;
+  dispatch.retries = 2;
+  node.offer(node.add(CrowdedNode::channels(1'000)), Urgency::kOrdinary, 8, 0s, 5s, &two.greedy);
+  node.offer(node.add(dispatch), Urgency::kMatching, 0.5, 0s, 5s, &two.modest);
+  node.stall(1s, 500ms);
+  node.run();
+  EXPECT_LT(slowest_ms(node.made(Urgency::kMatching, 3500ms, 4500ms)), 300);
 }
 
 TEST(Shares, TwoFloodsAreServedInProportion) {
