@@ -103,17 +103,6 @@ bool has_floor(const v1::BatchRequest& batch) {
   return batch.min_snapshot() != 0 || std::all_of(batch.calls().begin(), batch.calls().end(), own_floor);
 }
 
-// Another node gets the whole context with the request.
-template <typename In, typename Out>
-void relay(client::Balancer& balancer, const client::Destination& to, const net::Method<In, Out>& method,
-           const In& request, const query::Context& context, const client::Effort& effort, query::Done<Out> done) {
-  net::Request encoded = net::encode_request(method.path, request);
-  context.pass_on_in(encoded.headers, effort.work > 0);
-  balancer.send(to, std::move(encoded), effort, [done = std::move(done)](const Result<net::Response>& reply) {
-    done(net::decode_response<Out>(reply));
-  });
-}
-
 int status_of(Code code) { return net::error_response({code}).status; }
 
 Instant ingest_deadline(const net::Exchange& exchange) {
@@ -137,6 +126,29 @@ net::Response as_own_answer(net::Response&& reply) {
   }
   answer.headers.add("Content-Type", net::kProtoType);
   return answer;
+}
+
+// Another node gets the whole context with the request. Bytes in protobuf go there and back as they are, but for a
+// batch's results, which are counted here.
+template <typename In, typename Out>
+void relay(client::Balancer& balancer, const client::Destination& to, const net::Method<In, Out>& method,
+           net::Exchange& exchange, const In& request, const query::Context& context, const client::Effort& effort,
+           query::Done<Out> done) {
+  exchange.note_passed_on();
+  const net::Request& original = exchange.request();
+  const bool is_as_it_came =
+      original.target == method.path && original.has_type(net::kProtoType) && floor_of(exchange) == 0;
+  net::Request passed = is_as_it_came ? net::Request{.target = original.target, .body = original.body}
+                                      : net::encode_request(method.path, request);
+  if (is_as_it_came) passed.headers.add("Content-Type", net::kProtoType);
+  context.pass_on_in(passed.headers, effort.work > 0);
+  const bool returns_as_it_is = is_as_it_came && !std::is_same_v<In, v1::BatchRequest>;
+  balancer.send(to, std::move(passed), effort,
+                [&exchange, returns_as_it_is, done = std::move(done)](Result<net::Response> reply) mutable {
+                  if (!returns_as_it_is || !reply || reply->headers.find("Content-Type") != net::kProtoType)
+                    return done(net::decode_response<Out>(reply));
+                  exchange.respond(as_own_answer(std::move(*reply)));
+                });
 }
 
 net::Task<> tell_of_roads(const net::Scope& scope, Instant deadline, std::function<bool()> ask,
@@ -292,19 +304,24 @@ void Front::pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& e
 // The request keeps the caller's own floor. A higher one would let a node with no lease answer it.
 //
 // Reading and writing out a million pairs takes about as long as finding them, so a large call is passed on by a thread
-// for large calls.
+// for large calls. A batch of small calls will wait in the other node's line, and must not wait in this one's too.
 template <typename In, typename Out>
 void Front::pass_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                     const query::Context& context, query::Done<Out> done) {
   if (!client::is_bulk(request)) return send_on(method, exchange, request, context, std::move(done));
-  queries_->run_in_bulk(
-      exchange, context, query::workload_of(request),
-      [&method, &request, done = std::move(done)](const Result<query::Engine*>& engine, const auto& own) mutable {
-        engine ? relay((*engine)->replicas(), own.home.replicas(), method, request, own,
-                       client::Effort::bulk(own.deadline), std::move(done))
-               : done(error_of(engine));
-        return false;
-      });
+  query::Workload workload = query::workload_of(request);
+  if (workload.kind == query::Workload::Kind::kSmallCalls)
+    workload = query::workload_of_decoding(exchange.request().body.size(), workload.is_matching);
+  queries_->run_in_bulk(exchange, context, workload,
+                        [&method, &exchange, &request, done = std::move(done)](const Result<query::Engine*>& engine,
+                                                                               const auto& own) mutable {
+                          client::Effort effort = client::Effort::bulk(own.deadline);
+                          effort.has_caller_gone = [own] { return own.has_caller_gone(); };
+                          engine ? relay((*engine)->replicas(), own.home.replicas(), method, exchange, request, own,
+                                         effort, std::move(done))
+                                 : done(error_of(engine));
+                          return false;
+                        });
 }
 
 // Trips and routes go as the library sends them: those of one turn in a Batch, and held back from nodes that are
@@ -313,7 +330,6 @@ template <typename In, typename Out>
 void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                     const query::Context& context, query::Done<Out> done) {
   PerLoop& own = per_loop_.at(&exchange.loop());
-  exchange.note_passed_on();
   const client::Urgency urgency = client::urgency_of(request);
   client::Destination replicas = context.home.replicas();
   client::Effort effort = urgency == client::Urgency::kBulk ? client::Effort::bulk(context.deadline)
@@ -329,19 +345,10 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
       replicas.also = client::far_region(client::grid_for(served.map->region_grids(), request), request);
     }
   }
-  const net::Request& original = exchange.request();
-  const bool passes_as_it_is = !std::is_same_v<In, v1::BatchRequest> && original.target == method.path &&
-                               original.has_type(net::kProtoType) && floor_of(exchange) == 0;
-  if (!passes_as_it_is) return relay(own.balancer, replicas, method, request, context, effort, std::move(done));
-  net::Request same{.target = original.target, .body = original.body};
-  same.headers.add("Content-Type", net::kProtoType);
-  context.pass_on_in(same.headers, effort.work > 0);
-  own.balancer.send(replicas, std::move(same), effort,
-                    [&exchange, done = std::move(done)](Result<net::Response> reply) mutable {
-                      if (!reply || reply->headers.find("Content-Type") != net::kProtoType)
-                        return done(net::decode_response<Out>(reply));
-                      exchange.respond(as_own_answer(std::move(*reply)));
-                    });
+  effort.has_caller_gone = [&exchange] {
+    return exchange.session().presence_of(exchange.call(), true) == net::Presence::kGone;
+  };
+  relay(own.balancer, replicas, method, exchange, request, context, effort, std::move(done));
 }
 
 #define KESTREL_ANSWER(Name)                                                                                  \
@@ -359,7 +366,9 @@ void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> 
 void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::Message& request,
                            const query::Context& context, Callback<void(query::Context)> then) {
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
-  queries_->run_in_bulk(*exchange, context, query::workload_of_decoding(exchange->request().body.size()),
+  const bool is_round =
+      context.urgency >= query::Urgency::kMatching && exchange->request().target == client::kBatch.path;
+  queries_->run_in_bulk(*exchange, context, query::workload_of_decoding(exchange->request().body.size(), is_round),
                         [&scope, exchange, &request, then = std::move(then)](const Result<query::Engine*>& engine,
                                                                              query::Context own) mutable {
                           const Result<> decoded =

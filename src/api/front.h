@@ -29,7 +29,7 @@ class Front {
   template <std::invocable<query::Context> F>
   void admit(const net::ExchangePtr& exchange, F then) {
     if (queries_ == nullptr) return then(query::Context::of(*exchange, query::Urgency::kOrdinary));
-    query::Context context = query::Context::of(*exchange, query::urgency_at_a_glance(exchange->request()));
+    query::Context context = queries_->context_of(*exchange, query::urgency_at_a_glance(exchange->request()));
     queries_->admit(*exchange, context,
                     [exchange, context, then = std::move(then)](const Result<Instant>& start) mutable {
                       if (!start) return exchange->fail(start.error());

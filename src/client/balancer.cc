@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kSlowAfter = 10ms;
 constexpr Duration kIdlenessShownFor = 1s;
 constexpr Duration kMaxPause = 1s;
+// No caller gives up sooner than the first. A look may take a system call.
+constexpr Duration kFirstLookForCaller = 20ms;
+constexpr Duration kBetweenLooksForCaller = 10ms;
+constexpr FeatureLevel kWithdrawalsLevel = 3;
 
 tl::unexpected<Error> closed() { return error(Code::kCanceled, "the client was closed"); }
 
@@ -40,9 +44,11 @@ bool may_be_foreign(const net::Response& reply) {
 }  // namespace
 
 Balancer::Balancer(net::Loop& loop, const cluster::ViewSource& views, const Seeds& seeds)
-    : peers_(views, seeds, loop.now().time_since_epoch().count()),
+    : views_(views),
+      peers_(views, seeds, loop.now().time_since_epoch().count()),
       watcher_(loop),
       gatherer_(loop),
+      withdrawer_(loop),
       scope_(loop),
       gates_(scope_, peers_, pace_, [this](const CallPtr& call) { start(call); }) {}
 
@@ -59,7 +65,24 @@ void Balancer::send(const Destination& destination, net::Request request, const 
     call->timer = scope_.after(0ms, [this, call, room] { finish(*call, error_of(room)); });
     return;
   }
-  effort.yields ? gates_.enter(call) : start(call);
+  if (effort.yields) return gates_.enter(call);
+  if (effort.has_caller_gone) {
+    call->tag = withdrawer_.tag(call->request);
+    look_for_caller_after(call, kFirstLookForCaller);
+  }
+  start(call);
+}
+
+void Balancer::look_for_caller_after(const CallPtr& call, Duration wait) {
+  call->next_look = scope_.after(wait, [this, call] {
+    if (!call->done) return;
+    if (!call->effort.has_caller_gone()) return look_for_caller_after(call, kBetweenLooksForCaller);
+    for (const Peer* peer : call->awaited) {
+      if (peer->role == cluster::pb::QUERY && views_.view()->level() >= kWithdrawalsLevel)
+        withdrawer_.withdraw(peer->url, call->tag);
+    }
+    finish(*call, error(Code::kCanceled, "the caller is no longer waiting for this call"));
+  });
 }
 
 void Balancer::close() {
@@ -240,6 +263,8 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
 
 void Balancer::finish(PendingCall& call, Result<net::Response> result) {
   scope_.cancel(call.timer);
+  if (call.tag != 0) scope_.cancel(call.next_look);
+  call.effort.has_caller_gone = nullptr;
   call.request = {};
   if (call.gate != nullptr) gates_.leave(call, result);
   if (!result) result = tl::unexpected{call.telling(std::move(result.error()))};

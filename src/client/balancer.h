@@ -4,6 +4,7 @@
 
 #include "client/gates.h"
 #include "client/gatherer.h"
+#include "client/withdrawals.h"
 
 namespace kestrel::client {
 
@@ -50,11 +51,14 @@ class Balancer {
   void hedge_at(const CallPtr& call, Instant due);
   void hedge(const CallPtr& call);
   void start_round_later(const CallPtr& call, Duration at_least);
+  void look_for_caller_after(const CallPtr& call, Duration wait);
   void finish(PendingCall& call, Result<net::Response> result);
 
+  const cluster::ViewSource& views_;
   NodeChooser peers_;
   Watcher watcher_;
   Gatherer gatherer_;
+  Withdrawer withdrawer_;
   boost::intrusive::list<PendingCall, boost::intrusive::constant_time_size<false>> calls_;
   bool is_closed_ = false;
   // Other calls are many times more, and would leave none for matching calls just when those need it.

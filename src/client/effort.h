@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/ids.h"
 #include "net/loop.h"
 
@@ -43,6 +45,9 @@ struct Effort {
   // For a small matrix or route in protobuf, which may then travel in a Batch: its work_of(), and its floor.
   uint32_t work = 0;
   SnapshotId floor = 0;
+  // For a node's call on another's behalf, unless it yields. Once that caller has gone, the call is withdrawn from its
+  // nodes and ends with `canceled`. This is asked now and then until the call ends, and never of a quick one.
+  std::function<bool()> has_caller_gone;
 };
 
 }  // namespace kestrel::client

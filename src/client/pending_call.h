@@ -34,6 +34,9 @@ struct PendingCall : boost::intrusive::list_base_hook<boost::intrusive::link_mod
   bool was_sent = false;
   bool names_cluster = false;
   net::TimerId timer;
+  // These two are for a call that may be withdrawn.
+  uint64_t tag = 0;
+  net::TimerId next_look;
   std::optional<Error> failure;
   bool failure_from_server = false;
   bool met_passing_refusal = false;

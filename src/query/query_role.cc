@@ -11,10 +11,6 @@ namespace {
 
 // Reading and answering a request, which the meter cannot time.
 constexpr Duration kTransportCost = 6us;
-// How long other batches give way to those of matching calls.
-constexpr Duration kBatchesGiveWayFor = 200ms;
-// Any other large call gives way for this many times its cost.
-constexpr int kGivingWayToCost = 4;
 // How long a node that has started is not ready, while it waits to become one of the query nodes that vote.
 constexpr Duration kLongestJoining = 15s;
 
@@ -52,6 +48,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
                      cluster::Directory& directory, const QueryOptions& options)
     : answers_without_lease_(options.answers_without_lease),
       shelf_(directory.self().max_segments()),
+      withdrawn_(router),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
       claims_(feed_thread_.loop(), router, shelf_, directory),
@@ -121,6 +118,12 @@ QueryRole::Worker& QueryRole::worker_on(const net::Loop& loop) const {
   return **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
 }
 
+Context QueryRole::context_of(const net::Exchange& exchange, Urgency urgency) const {
+  Context context = Context::of(exchange, urgency);
+  context.withdrawal = withdrawn_.watch(exchange.request());
+  return context;
+}
+
 Duration QueryRole::note_work(Worker& worker, const Context& context) {
   const Duration cost = BootClock::now() - context.admitted + kTransportCost;
   worker.usual_cost += (cost - worker.usual_cost) / 64;
@@ -137,9 +140,7 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
     work(CallLine::overloaded(), context);
     return;
   }
-  const Duration gives_way_for = lane != BulkLane::kSmallCalls ? kGivingWayToCost * costs_.cost_of(workload)
-                                 : workload.is_matching        ? 0s
-                                                               : kBatchesGiveWayFor;
+  const Duration gives_way_for = costs_.gives_way_for(workload);
   context.is_large = true;
   if (!context.caller_gone) context.caller_gone = exchange.watch_caller();
   Pool& pool = pools_.at(static_cast<size_t>(lane));
@@ -163,7 +164,7 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
 // A piece of another node's call has been admitted there, so it is refused only from a line that is far behind.
 template <typename In, typename Out, typename F>
 void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
-  Context context = Context::of(call.exchange(), Urgency::kExempt);
+  Context context = context_of(call.exchange(), Urgency::kExempt);
   if (!is_bulk(call.request())) {
     if (context.caller->is_greedy(context.arrived)) context.urgency = Urgency::kMatching;
     if (Origin::yields_in(*context.headers)) context.urgency = Urgency::kPiece;

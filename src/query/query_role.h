@@ -62,6 +62,8 @@ class QueryRole {
     return answering ? answering->snapshot : nullptr;
   }
 
+  Context context_of(const net::Exchange& exchange, Urgency urgency) const;
+
   // The one step of admission, for a call that has been read but not decoded. Calls `work(Result<Instant>)` on its
   // loop, with the present time or with the reason why the call is refused. See CallQueue. Here and below, the work
   // must keep the exchange alive.
@@ -143,6 +145,7 @@ class QueryRole {
   const bool answers_without_lease_;
   Shelf shelf_;
   LoadMeter meter_;
+  client::WithdrawnCalls withdrawn_;
   net::LoopThread feed_thread_;
   snapshot::Feed feed_;
   Claims claims_;

@@ -15,25 +15,31 @@ from harness import ClusterTest, get, post, wait_for
 GATHERED = {"Kestrel-Gathered": "1"}
 
 
+def isochrones_counted(url, status):
+    page = get(f"{url}/metrics")[1]
+    return sum(map(int, re.findall(rf'calls_total{{method="Kestrel/Isochrone",status="{status}"}} (\d+)', page)))
+
+
 class LargeCalls(ClusterTest):
     node_flags = ("--threads", 1)
     query_nodes = 1
 
     def setUp(self):
-        self.url = next(node["url"] for node in self.nodes if node["role"] == "query")
+        self.url_of = {node["role"]: node["url"] for node in self.nodes}
+        self.url = self.url_of["query"]
+        self.before = {status: isochrones_counted(self.url, status) for status in (r"\d+", 499)}
 
-    def start_isochrones(self, count):
+    def start_isochrones(self, count, role="query"):
         body = json.dumps({"point": self.middles[0], "seconds": list(range(3591, 3601))})
         head = "POST /kestrel.v1.Kestrel/Isochrone HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
-        callers = [socket.create_connection(("127.0.0.1", urlsplit(self.url).port)) for _ in range(count)]
+        callers = [socket.create_connection(("127.0.0.1", urlsplit(self.url_of[role]).port)) for _ in range(count)]
         for caller in callers:
             self.enterContext(caller).sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
         select.select(callers, [], [])
         return callers
 
     def isochrones_counted(self, status):
-        page = get(f"{self.url}/metrics")[1]
-        return sum(map(int, re.findall(rf'calls_total{{method="Kestrel/Isochrone",status="{status}"}} (\d+)', page)))
+        return isochrones_counted(self.url, status) - self.before[status]
 
     def test_short_calls_pass_a_line_of_isochrones_which_is_dropped_once_its_callers_go(self):
         here = self.middles[0]
@@ -47,6 +53,12 @@ class LargeCalls(ClusterTest):
         for caller in callers:
             caller.close()
         wait_for("the line to end", lambda: self.isochrones_counted(r"\d+") == 60)
+        self.assertGreater(self.isochrones_counted(499), 20)
+
+    def test_a_line_is_dropped_too_if_its_callers_leave_a_node_that_has_passed_them_on(self):
+        for caller in self.start_isochrones(60, "traffic"):
+            caller.close()
+        wait_for("the line to end", lambda: self.isochrones_counted(r"\d+") >= 60)
         self.assertGreater(self.isochrones_counted(499), 20)
 
 

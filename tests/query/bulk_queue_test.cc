@@ -147,6 +147,37 @@ TEST_F(BulkLine, RunsNoCallThatIsUnwantedAndThenTheNewestFirst) {
   EXPECT_EQ(outcomes, "(deadline_exceeded)a(canceled)dcb");
 }
 
+TEST_F(BulkLine, ARoundIsDecodedThoughNewerPlacesKeepComingAndRunningOutOfTime) {
+  v1::PlaceRequest place;
+  for (int point = 0; point < 100; ++point) place.add_points();
+  const CostMeter costs;
+  const Workload placing = workload_of(place), round = workload_of_decoding(400'000, true);
+  ASSERT_EQ(costs.lane_of(placing), costs.lane_of(round));
+
+  std::string run;
+  std::latch done{6};
+  const auto add = [&](char name, const Workload& workload, const Context& context, const std::function<void()>& then) {
+    std::this_thread::sleep_for(1ms);
+    queue_.add(context, costs.gives_way_for(workload), [&, name, then](const Result<size_t>& thread) {
+      if (thread) run += name;
+      then();
+      done.count_down();
+    });
+  };
+  const Context late{{.deadline = BootClock::now()}};
+  add('-', placing, late, [] {});
+  add('a', placing, kPatient, [&] {
+    add('r', round, kPatient, [] {});
+    std::this_thread::sleep_for(10ms);
+    add('-', placing, late, [] {});
+    for (const char name : {'b', 'c'}) add(name, placing, kPatient, [] {});
+  });
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(run, "arcb");
+}
+
 TEST(BulkQueue, NoCallWaitsBehindALongOneWhileAThreadIsFree) {
   BulkQueue queue;
   std::latch others_done{10};

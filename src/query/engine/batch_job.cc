@@ -216,13 +216,14 @@ void BatchJob::send_share(ByRegion parts, Instant deadline) {
   share.set_region(quietest.value);
   share.set_bulk(client::is_bulk(request_));
   for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
-  shares_.push_back(
-      {std::move(parts), std::move(calls),
-       ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, for_pieces_.origin(), deadline)});
+  shares_.push_back({std::move(parts), std::move(calls),
+                     ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, for_pieces_.origin(),
+                                 deadline, [context = for_pieces_] { return context.has_caller_gone(); })});
 }
 
 void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline) {
   const Indexes& calls = share.calls;
+  if (for_pieces_.has_caller_gone()) stop(abandoned().value());
   if (stopped_) return;
   if (reply && (std::cmp_not_equal(reply->results_size(), calls.size()) ||
                 std::any_of(reply->results().begin(), reply->results().end(), is_open))) {

@@ -20,10 +20,10 @@ void BulkQueue::add_thread(net::Loop& loop) {
 
 bool BulkQueue::goes_before(const Waiting& one, const Waiting& other, Instant now) const {
   if (one.account->used != other.account->used) return one.account->used < other.account->used;
-  const bool is_overloaded = now < overloaded_until_;
-  if (is_overloaded && (one.gives_way_for == 0s) != (other.gives_way_for == 0s)) return one.gives_way_for == 0s;
+  const bool is_behind = now < overloaded_until_ || now < losing_until_;
+  if (is_behind && (one.gives_way_for == 0s) != (other.gives_way_for == 0s)) return one.gives_way_for == 0s;
   const Duration later_by = one.since - other.since;
-  return (is_overloaded || now < losing_until_ ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
+  return (is_behind ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
 }
 
 BulkQueue::Waiting BulkQueue::take(std::vector<Waiting>::iterator call) {

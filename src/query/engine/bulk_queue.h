@@ -17,9 +17,9 @@ namespace kestrel::query {
 // has gone is not run. While that keeps happening the newest goes first, since each call would otherwise start just
 // before it is given up.
 //
-// Once the line has been full it is *overloaded*, and some calls will never run. Those that give way to none, as
-// batches of matching calls, then pass all others. The newest goes first here too, so a round that has gone stale is
-// what makes room for the next.
+// Once the line has been full it is *overloaded*, and the newest goes first too, so a round that has gone stale is what
+// makes room for the next. Either way some calls will never run. Those that give way to none, as batches of matching
+// calls, then pass all others.
 class BulkQueue {
  public:
   // Gets the index of the loop that it runs on, or the reason why it is refused.

@@ -67,7 +67,7 @@ void CallLine::push(const Context& context, Work work, Instant now) {
   is_losing_ |= backlog() > std::max(context.deadline - context.arrived, kLeastPatience);
   place_for(*context.session, now)
       .push_back({is_calm() ? now : context.arrived, context.arrived, context.deadline, context.session, context.call,
-                  std::move(work)});
+                  context.withdrawal, std::move(work)});
 }
 
 CallLine::Calls& CallLine::place_for(net::Session& caller, Instant now) {
@@ -141,6 +141,7 @@ CallLine::Waiting CallLine::take_next(Instant now) {
 // A caller that may have gone gets the benefit of the doubt only while that costs the others little.
 Result<> CallLine::check_is_wanted(const Waiting& call, Instant now) const {
   if (now >= call.deadline) return expired();
+  if (call.withdrawal.is_withdrawn()) return abandoned();
   if (now - call.arrived < kLeastPatience) return {};
   const net::Presence presence = call.session->presence_of(call.call);
   if (presence == net::Presence::kGone) return abandoned();

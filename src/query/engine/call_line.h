@@ -76,6 +76,7 @@ class CallLine {
     Instant deadline;
     net::Session* session;
     uint64_t call;
+    client::WithdrawnCalls::Watch withdrawal;
     Work work;
   };
   // The oldest is first.

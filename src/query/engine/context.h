@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 
+#include "client/withdrawals.h"
 #include "net/callers.h"
 #include "net/exchange.h"
 #include "query/regions/origin.h"
@@ -35,7 +36,10 @@ struct Context : Terms {
   // ways to travel. A call that may be gathered with others leaves its ids behind, as they would keep it apart.
   void pass_on_in(net::Headers& passed, bool may_be_gathered) const;
   Origin origin() const { return {caller, urgency >= Urgency::kMatching && !is_large}; }
-  bool has_caller_gone() const { return caller_gone && caller_gone->load(std::memory_order_relaxed); }
+  // As far as any thread can tell.
+  bool has_caller_gone() const {
+    return (caller_gone && caller_gone->load(std::memory_order_relaxed)) || withdrawal.is_withdrawn();
+  }
 
   // A batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
   bool is_gathered = false;
@@ -55,6 +59,8 @@ struct Context : Terms {
   uint64_t call = 0;
   // Null unless it has moved to a thread for large calls. See Exchange::watch_caller.
   std::shared_ptr<const std::atomic<bool>> caller_gone;
+  // For a call that another node has passed on.
+  client::WithdrawnCalls::Watch withdrawal;
 };
 
 // What a call is answered, for form's sake, once its caller has gone.

@@ -13,6 +13,10 @@ using Kind = Workload::Kind;
 
 constexpr Duration kLongestShortCall = 15ms;
 constexpr Duration kLongestMediumCall = 150ms;
+// How long other batches give way to those of matching calls.
+constexpr Duration kBatchesGiveWayFor = 200ms;
+// Any other large call gives way for this many times its cost.
+constexpr int kGivingWayToCost = 4;
 
 Duration cost_of_table(int64_t rows, int64_t columns, bool with_distances) {
   return (rows + columns) * 15us + rows * columns * (with_distances ? 3us : 300ns);
@@ -29,7 +33,7 @@ Workload workload_of(const v1::MatrixRequest& request) {
 Workload workload_of(const v1::PlaceRequest& request) {
   Duration cost = 10us;
   for (const v1::Point& point : request.points()) cost += point.trail().empty() ? 6us : 30us;
-  return {Kind::kPlace, cost, true};
+  return {Kind::kPlace, cost};
 }
 
 Workload workload_of(const v1::RouteRequest& request) {
@@ -68,7 +72,9 @@ Workload workload_of(const pb::BlockRequest& request) {
   return {Kind::kOther, cost_of_table(request.sources_size(), request.targets_size(), request.with_lengths())};
 }
 
-Workload workload_of_decoding(size_t bytes) { return {Kind::kOther, static_cast<int64_t>(bytes) * 4ns}; }
+Workload workload_of_decoding(size_t bytes, bool is_matching) {
+  return {Kind::kOther, static_cast<int64_t>(bytes) * 4ns, is_matching};
+}
 
 Duration CostMeter::cost_of(const Workload& workload) const {
   const double excess = excess_.at(static_cast<size_t>(workload.kind)).load(std::memory_order_relaxed);
@@ -81,6 +87,13 @@ BulkLane CostMeter::lane_of(const Workload& workload) const {
   return cost <= kLongestShortCall    ? BulkLane::kShort
          : cost <= kLongestMediumCall ? BulkLane::kMedium
                                       : BulkLane::kLong;
+}
+
+// A round's bodies are decoded in the lane of long Places. If they gave way by their cost, a flood of those would keep
+// every round from starting.
+Duration CostMeter::gives_way_for(const Workload& workload) const {
+  if (workload.is_matching && workload.kind != Kind::kBatch) return 0s;
+  return workload.kind == Kind::kSmallCalls ? kBatchesGiveWayFor : kGivingWayToCost * cost_of(workload);
 }
 
 // A dear call in a cheap lane holds others up, where a cheap one in a dear lane only waits. So the estimate rises

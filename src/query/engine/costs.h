@@ -21,7 +21,7 @@ struct Workload {
   Kind kind = Kind::kOther;
   // On a usual map and machine.
   Duration nominal_cost = 2ms;
-  // Whether it is a batch of nothing but matching calls, or places drivers for such.
+  // Whether it is a batch of nothing but matching calls, or the decoding of one.
   bool is_matching = false;
 };
 
@@ -35,7 +35,8 @@ Workload workload_of(const v1::BatchRequest& request);
 Workload workload_of(const pb::LabelRequest& request);
 Workload workload_of(const pb::BlockRequest& request);
 Workload workload_of(const auto& /*piece*/) { return {}; }
-Workload workload_of_decoding(size_t bytes);
+// For reading a large body, or passing it on.
+Workload workload_of_decoding(size_t bytes, bool is_matching);
 
 // Each lane has threads of its own, among which the kernel shares out the cores in slices of a millisecond or so. A
 // call therefore waits only for calls of about its own cost, and even the longest always has a share of the time.
@@ -53,6 +54,8 @@ class CostMeter {
  public:
   Duration cost_of(const Workload& workload) const;
   BulkLane lane_of(const Workload& workload) const;
+  // See BulkQueue.
+  Duration gives_way_for(const Workload& workload) const;
   // Takes the processor time that a whole call has had.
   void note(const Workload& workload, Duration cost);
 

@@ -30,11 +30,13 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
 }  // namespace
 
 void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Origin origin,
-                Instant deadline, Callback<void(Result<net::Response>)> done) {
+                Instant deadline, Callback<void(Result<net::Response>)> done, std::function<bool()> has_caller_gone) {
   piece.target += fmt::format("?{}.{}{}", site.map_key.value, site.region.value, is_bulk ? kBulkMark : "");
   origin.name_in(piece.headers);
-  replicas.send(client::Destination::holder_of(site.region).on(site.map_key), std::move(piece),
-                {deadline, is_bulk ? net::Lane::kBulk : net::Lane::kQuick, false}, std::move(done));
+  client::Effort effort{deadline, is_bulk ? net::Lane::kBulk : net::Lane::kQuick, false};
+  effort.has_caller_gone = std::move(has_caller_gone);
+  replicas.send(client::Destination::holder_of(site.region).on(site.map_key), std::move(piece), effort,
+                std::move(done));
 }
 
 net::Lane lane_of_piece(const net::Request& piece) {

@@ -67,15 +67,19 @@ class AcrossRegions {
 };
 
 void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Origin origin,
-                Instant deadline, Callback<void(Result<net::Response>)> done);
+                Instant deadline, Callback<void(Result<net::Response>)> done,
+                std::function<bool()> has_caller_gone = {});
 
 // Asks a region's replicas, for one round only: if none has the piece's snapshot, the caller starts again.
 template <typename In, typename Out>
 net::Future<Result<Out>> ask_holders(client::Balancer& replicas, Home site, const net::Method<In, Out>& method,
-                                     const In& piece, Origin origin, Instant deadline) {
+                                     const In& piece, Origin origin, Instant deadline,
+                                     std::function<bool()> has_caller_gone = {}) {
   net::Future<Result<Out>> reply;
-  send_piece(replicas, site, net::encode_request(method.path, piece), is_bulk(piece), origin, deadline,
-             [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
+  send_piece(
+      replicas, site, net::encode_request(method.path, piece), is_bulk(piece), origin, deadline,
+      [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); },
+      std::move(has_caller_gone));
   return reply;
 }
 
