@@ -62,7 +62,7 @@ Its third run with HTTP is missing, as `one_machine` fails if a thread ends whil
 | The patch that plants `wiped-node-counts` | Its context had changed |
 | `push_test` stored a probe that it should not have | The test's own race. The old cluster still had a majority, and rebuilt the blank node as its member before `init` reached it. So there was no second cluster, and the probe was rightly stored. Both nodes now go first |
 | clang could not compile the matcher | A nested struct was asked whether it has a default constructor before its class was complete |
-| The same run later broke O1 and O7 | An override of 20 s was in force as the clocks went 0, 600 and 1,200 s ahead. It ended by most clocks, in degraded answers, and came back once they were right. The checker allowed that for a common step only, and now does for this fault too. No second reader has seen that change |
+| The same run later broke O1 and O7 | An override of 20 s was in force as the clocks went 0, 600 and 1,200 s ahead. It ended by most clocks, in degraded answers, and came back once they were right. [The manual](../docs/overrides.md) allows that, and the checker did for a common step only. Its first mending gave this fault 600 s of slack whatever the clocks were, for ever after, and put O6 off by as much. A second reader [replaced that](last-promises-of-0.11.md#overrides-under-wrong-clocks) |
 | The run with clock steps broke E6 for one point of 8,046 | The oracle's fault. A point 924 m from a bend was 0.05 mm nearer to one piece than to the other, which single precision cannot tell. Each direction of a tie takes its lowest offset, so the two lay 30 cm apart, and the oracle wanted them on one piece. It now allows that only for scores that are equal to that precision |
 | `members set` waited for the wrong map in `ingest_disks_test` | A real fault, and an old one. A folder with a map's name stopped its node from fetching any map. The test had passed only as the awaited ids happened to sort its own first, and layouts changed the ids. The test is unchanged |
 

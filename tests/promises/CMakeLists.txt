@@ -31,14 +31,14 @@ short_run(power none 1 --seed 2
           --faults minority+kill_query:8,switch+freeze_leader:8,wipe+most_query:8,power:3)
 set(disk_faults kill_query+unplug_ingest:6,switch+wipe+freeze_traffic:6,mute_zone:6,old_disk:6,switch+power:6)
 short_run(disks loose 0.2 --seed 4 --query 3 --faults ${disk_faults})
-short_run(parts loose 0.2 --seed 4 --query 3 --parts --faults ${disk_faults})
+short_run(parts loose 0.2 --seed 4 --query 3 --parts --no-anchors --faults ${disk_faults})
 short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3
           --faults restored_volume:15,lose_all_query:1)
 short_run(feeds loose 0.2 --seed 5 --ingest 3 --query 3 --feeds-fail 110
           --faults none:60,kill_zone:8,unplug_zone:8,none:15)
 short_run(metrics loose 0.2 --seed 6 --ingest 3 --query 3 --metrics
           --faults kill_query:6,switch+freeze_traffic:6,kill_leader:6)
-short_run(weeks none 0.1 --seed 6 --ingest 3 --query 3 --teams one --weeks
+short_run(weeks none 0.1 --seed 6 --ingest 3 --query 3 --teams one --weeks --metrics --no-forecasts
           --faults late_switch+all_traffic:1,late_switch+all_traffic:1)
 short_run(clocks none 0.1 --seed 7 --ingest 3 --query 3 --teams one --gateways --trips --feeds-fail 60
           --faults step_minority:15,none:30,step_forward:8,step_back+kill_leader:12,clocks_apart:8)

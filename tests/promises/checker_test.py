@@ -5,12 +5,15 @@ import re
 import unittest
 from pathlib import Path
 
+from judge import Judge
 from record import Event, Record
+from rules.traffic import longer_period
 from verdict import PROMISES, check
 from world import FREE_FLOW_MS
 
 INGEST, QUERY = ["i0", "i1", "i2"], ["q0", "q1", "q2"]
 JAM_MS = 300_000
+SECOND_SLOT = "1970-01-01T00:30Z"
 FAIL = dict(status=503, code="unavailable", id=None, receipt=None)
 MARKED = dict(degraded=True, reason="old")
 MOVED = {"side": "target", "lon": 1, "distanceM": 100}
@@ -40,6 +43,7 @@ class Story(Record):
         self.metrics()
         self.gateways()
         self.trips()
+        self.dispatch()
         self.named_callers()
 
     def add(self, label, e, t, **fields):
@@ -60,8 +64,28 @@ class Story(Record):
     def isolate(self, node, t0, t1):
         return self.fault("cut", t0, t1, cuts=[(node, other) for other in self.run.urls if other != node], dropped=9)
 
-    def step(self, t0, t1, **what):
-        return self.fault("step", t0, t1, clocks={"i0": 600}, **what)
+    def step(self, t0, t1, leads=(600, 0, 0), **what):
+        """The clocks of the three ingest nodes are ahead by these seconds."""
+        return self.fault("step", t0, t1, clocks=dict(zip(INGEST, leads)), **what)
+
+    def lapse(self, *free_at):
+        """An override of 85 s is set at second 600 and shows. Its street is then seen without it at these times."""
+        self.add("", "change", 600, register=5, step=0, value=30, lasts=85)
+        for t, value in [(610, 30)] + [(t, "free") for t in free_at]:
+            self.answer(f"lapse {t}", "register", t, register=5, value=value)
+        return self
+
+    def rest(self, last_gap):
+        """The period may grow to 15 s. The only answers are those of three snapshots, the last after that gap."""
+        self.run["rest"] = 10
+        self.begin, self.end = 850, 900
+        for id, t in (200, 851), (201, 856), (202, 856 + last_gap):
+            self.call("", t, **under(id))
+        return self
+
+    def broken_by(self, rule):
+        rule(judge := Judge(self))
+        return {id for id, cases in judge.broken.items() if cases}
 
     def answer_without_lease(self):
         self.run["without_lease"] = "answer"
@@ -93,8 +117,9 @@ class Story(Record):
         self.add("results", "batch", 30, of=7, asked=3, ids=[7, None, 7])
         for how in "batch", "hints":
             self.add(f"alike by {how}", "alike", 30, how=how, differences={})
+        place = dict(segments=[[7], [7]], apart_m=0.5)
         for how in "hint", "heading":
-            self.add(f"trail and {how}", "trail", 30, how=how, heeded=True, ms=90_000, twin=90_000)
+            self.add(f"trail and {how}", "trail", 30, how=how, heeded=True, ms=90_000, twin=90_000, **place)
         self.add("trace", "trace", 30, driven=280, metres=281)
         self.add("no route", "no-route", 30, ms=-1)
         self.add("placed", "placed", 30, points=9, wrong=[])
@@ -203,6 +228,22 @@ class Story(Record):
         self.answer("departure early", "foreseen", 217, mark=0, street=0, ms=FREE_FLOW_MS, age=18_000)
         self.answer("departure later", "foreseen", 282, mark=0, street=0, ms=JAM_MS)
 
+    def dispatch(self):
+        for how in "place", "navigate":
+            self.add(f"alike by {how}", "alike", 30, how=how, differences={})
+        self.add("followed", "followed", 30, ignored=False, by_hints=[83_000] * 3, by_heading=83_200)
+        self.add("on a new map", "followed", 30, ignored=True, is_new_map=True)
+        lengths = dict(metres=900, route_m=900, drawn=901)
+        self.add("row", "row", 30, via=0, dwell=0, ms=700, route_ms=700, **lengths)
+        self.add("row with via", "row", 30, via=1, dwell=45, ms=745, route_ms=700, **lengths)
+        self.add("row with no route", "row", 30, via=1, ms=-1, metres=-1)
+        for job in "rank_drivers", "plan_tour", "navigate":
+            self.add(f"leg of {job}", "leg", 30, job=job, ms=700, least=700, walked=700)
+        legs = dict(dwells=[0, 1_500_000], durationMs=[400_000, 9000], arrivalMs=[400_000, 1_909_000], total=409_000)
+        metrics = dict(metrics=["", SECOND_SLOT], alone=[[400_000, ""], [9000, SECOND_SLOT]], profile="car")
+        self.add("tour", "tour", 110, depart=110_000, is_plain=[True, True], **legs, **metrics)
+        self.add("set off", "set-off", 30, planned=700, left=700, best=700)
+
     def named_callers(self):
         self.call("dispatch", 171, client="dispatch-q0")
         self.add("", "tokens", 20, generation=1)
@@ -287,9 +328,32 @@ FLAWS = [
     ("G3", ["trail and hint"], dict(twin=90_001)),
     ("G4", ["trail and heading"], dict(ms=30_000)),
     ("G4", ["trail and heading"], dict(heeded=None)),
+    ("G4", ["trail and heading"], dict(segments=[[7, 8], [7]])),
+    ("G4", ["trail and heading"], dict(apart_m=4)),
     ("G5", ["trace"], dict(metres=300)),
     ("G6", ["journey"], dict(left=2600)),
     ("G6", ["journey"], dict(problem="off_route")),
+    ("G7", ["alike by place"], dict(differences={"durationsMs": [[5], [6]]})),
+    ("G8", ["followed"], dict(by_hints=[33_000] * 3)),
+    ("G8", ["followed"], dict(by_hints=[83_000, 83_000, 83_001])),
+    ("G8", ["followed"], dict(ignored=True)),
+    ("G8", ["on a new map"], dict(ignored=False)),
+    ("G9", ["row"], dict(metres=900.01)),
+    ("G9", ["row with via"], dict(metres=800, route_m=800)),
+    ("G10", ["row with via"], dict(ms=700)),
+    ("G10", ["row with no route"], dict(ms=700)),
+    ("G10", ["leg of rank_drivers"], dict(least=699)),
+    ("G11", ["tour"], dict(arrivalMs=[400_000, 409_000])),
+    ("G11", ["tour"], dict(total=1_909_000)),
+    ("G11", ["tour"], dict(metrics=["", "1970-01-01T00:00Z"], alone=None)),
+    ("G11", ["tour"], dict(metrics=["", ""], alone=None)),
+    ("G11", ["tour"], dict(alone=[[400_000, ""], [9001, SECOND_SLOT]])),
+    ("G11", ["tour"], dict(depart=107_000)),
+    ("G11", ["leg of plan_tour"], dict(walked=-1)),
+    ("G12", ["alike by navigate"], dict(differences={"changeRoute": [True, None]})),
+    ("G12", ["set off"], dict(left=690)),
+    ("G12", ["set off"], dict(problem="closed")),
+    ("G12", ["leg of navigate"], dict(least=699)),
     ("L5", ["call 10"], FAIL),
     ("L5", ["push"], FAIL),
     ("L5", ["library"], dict(name="route", failed=1)),
@@ -314,6 +378,7 @@ FLAWS = [
     ("N5", ["grpc"], dict(digest=2)),
     ("N5", ["osrm"], dict(first=800)),
     ("N5", ["twin"], dict(osrm=[700, 0])),
+    ("N5", ["row"], dict(ms=701)),
     ("N6", ["route"], dict(walked=[-1])),
     ("N9", ["later"], dict(covered=41)),
     ("O1", ["speed again"], dict(value=30)),
@@ -369,7 +434,8 @@ STORIES = [
     ("A7", lambda s: s.step(100, 130, routine=True).change("push", **FAIL)),
     ("A7", lambda s: s.step(100, 130, undated=True)),
     ("A7", lambda s: s.step(150, 180, undated=True)),
-    ("A8", lambda s: s.step(100, 140, ahead=-20).change("thin", age=10_000)),
+    ("A7", lambda s: s.step(100, 130, routine=True).change("tour", depart=155_000)),
+    ("A8", lambda s: s.step(100, 140, [-20] * 3).change("thin", age=10_000)),
     ("B5", lambda s: s.hold_batch_up(125).fault("kill", 210, 240, down=["i1"])),
     ("B6", lambda s: s.hold_batch_up(200).change("covered 0", "later 0", ms=FREE_FLOW_MS)),
     ("B10", lambda s: s.change("batch", status=0).change("covered 1", "later 1", ms=FREE_FLOW_MS)),
@@ -485,15 +551,47 @@ class CheckerTest(unittest.TestCase):
 
     def test_a_push_may_be_refused_only_while_no_majority_of_clocks_agrees(self):
         self.assertEqual(Story().step(100, 111, undated=True).change("push", **FAIL).broken(), set())
-        self.assertEqual(Story().step(100, 111, ahead=90).change("push", **FAIL).broken(), {"L1"})
+        self.assertEqual(Story().step(100, 111, [90] * 3).change("push", **FAIL).broken(), {"L1"})
 
-    def test_a_step_of_most_clocks_moves_an_overrides_end_by_no_more_than_the_step(self):
-        for ahead, broken in (-20, set()), (-3, {"O6"}):
-            self.assertEqual(Story().step(441, 445, ahead=ahead).change("expired", value=32).broken(), broken)
+    def test_an_override_may_lapse_only_while_the_median_clock_is_past_its_end(self):
+        for leads, broken in ((0, 600, 1200), set()), ((-600, 0, 1200), {"O1"}), ([90] * 3, set()), ([20] * 3, {"O1"}):
+            with self.subTest(leads=leads):
+                self.assertEqual(Story().step(612, 620, leads).lapse(619).broken(), broken)
+        self.assertIn("O1", Story().step(620, 630, [90] * 3).lapse(619).broken())
+
+    def test_an_override_must_return_once_the_clocks_are_right(self):
+        def story(free_at):
+            return Story().step(612, 620, (0, 600, 1200)).lapse(619, free_at)
+
+        self.assertEqual(story(635).broken(), set())
+        self.assertEqual(story(637).broken(), {"O1"})
+        self.assertEqual(story(637).change("lapse 637", age=15_000).broken(), set())
+        self.assertEqual(story(641).change("lapse 641", **MARKED).broken(), {"O1"})
+        self.assertEqual(story(660).fault("power", 614, 616, down=INGEST).broken(), set())
+
+    def test_a_step_delays_the_end_only_of_an_override_that_was_set_during_it(self):
+        for t0, leads, broken in [
+            (441, [-20] * 3, {"O6"}),
+            (441, (0, 600, 1200), {"O6"}),
+            (439, [3] * 3, {"O6"}),
+            (439, [20] * 3, set()),
+        ]:
+            with self.subTest(t0=t0, leads=leads):
+                self.assertEqual(Story().step(t0, 445, leads).change("expired", value=32).broken(), broken)
+
+    def test_a_longer_period_must_be_seen_and_kept(self):
+        for gap, broken in (15, set()), (18, {"N8"}), (5, {"check"}):
+            self.assertEqual(Story().rest(gap).broken_by(longer_period), broken)
+
+    def test_only_a_forecast_lets_a_departure_lack_a_jam_that_calls_for_now_have(self):
+        story = Story()
+        story.run["no_forecasts"] = True
+        self.assertEqual(story.broken(), {"D11"})
+        self.assertEqual(story.change("departure early", "departure lacking", ms=JAM_MS).broken(), set())
 
     def test_slow_clocks_may_hide_none_of_a_feeds_lateness(self):
         for age, broken in (30_000, set()), (10_000, {"A8"}):
-            story = Story().step(100, 140, ahead=-20).add("", "feed", 100, town="late", newest=100)
+            story = Story().step(100, 140, [-20] * 3).add("", "feed", 100, town="late", newest=100)
             self.assertEqual(story.answer("", "visit", 130, town="late", age=age).broken(), broken)
 
     def test_a_node_that_has_left_may_be_silent_but_not_wrong(self):

@@ -5,6 +5,7 @@ import collections
 import itertools
 import json
 import re
+import statistics
 
 RECOVERY = 20  # seconds after a fault, from which everything must work
 ONSET = 5  # seconds after a fault begins, in which a call that is never retried may have been on its way to the victim
@@ -14,8 +15,20 @@ LASTING = 15  # seconds of nothing but misses, which no slow machine explains
 # Time limits that a moment's stall of the machine does not explain.
 IN_SECONDS = "B3 B13 L6 L15 M3 N8 R2 R3 S8".split()
 # The events that are replies to queries, and to any call.
-QUERIES = "call", "look", "register", "visit", "site", "sight", "survey", "journey", "borrowed", "foreseen"
-REPLIES = *QUERIES, "receipt", "change", "entry", "list", "closing"
+QUERIES = (
+    "call",
+    "look",
+    "register",
+    "visit",
+    "site",
+    "sight",
+    "survey",
+    "journey",
+    "borrowed",
+    "foreseen",
+    "dispatched",
+)
+REPLIES = *QUERIES, "receipt", "change", "entry", "list", "closing", "placing"
 
 
 class Highest:
@@ -108,6 +121,7 @@ class Judge:
         self.broken, self.notes = collections.defaultdict(list), collections.defaultdict(list)
         self.faults, self.stalls = record.events["fault"], record.events["stall"]
         self.changes_of_members = record.events["members"]
+        self.steps = list(self.wrong_calendars())
         self.answers = [a for a in record.of(*QUERIES) if a.id]
         seconds = range(int(record.begin), int(record.end) + 2)
         self.up = list(itertools.accumulate(self.state(t, t + 1, after=0).majority for t in seconds))
@@ -140,10 +154,20 @@ class Judge:
     def onset(self, event):
         return any(f.t0 <= event.t1 and event.t0 <= f.begun + ONSET for f in self.at(event).faults)
 
+    def wrong_calendars(self):
+        """Gives each step of the clocks that has moved the median of the members', and the seconds that this led by."""
+        for f in (f for f in self.faults if f.clocks):
+            for members in self.state(f.t0, f.t1).member_sets:
+                if lead := statistics.median(f.clocks.get(node, 0) for node in members):
+                    yield f, lead
+
     def leads(self, t0, t1):
-        """The most seconds by which most clocks were behind, and ahead, at any moment of that time."""
-        leads = [0] + [f.ahead for f in self.faults if f.ahead and f.t0 <= t1 and t0 <= f.t1 + ONSET]
-        return -min(leads), max(leads)
+        """The least and the most by which the cluster's calendar can have been ahead at any moment of that time."""
+        steps = [(f, lead) for f, lead in self.steps if f.t0 <= t1 and t0 <= f.t1 + ONSET]
+        # A node that is away counts with its last reading, which may be from before the step.
+        is_settled = any(f.begun + ONSET <= t0 and t1 <= f.ending and self.at(f).faults == [f] for f, _ in steps)
+        leads = [lead for _, lead in steps] + [0] * (not is_settled)
+        return min(leads), max(leads)
 
     def may_lag(self, reply):
         """Whether it may be from an old snapshot, as its node answers without a lease. An error's mark is not read."""

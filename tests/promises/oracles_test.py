@@ -137,6 +137,16 @@ class RuleTest(unittest.TestCase):
             self.assertEqual(faults([near[0], beyond[1]], near + beyond, stated_m=924), wanted)
             self.assertEqual(faults([near[0]], near + beyond, stated_m=924), [MISSING])
 
+    def test_with_a_heading_two_pieces_may_tie_by_different_directions(self):
+        near = [FORWARD._replace(score_m=950, distance_m=924), BACKWARD._replace(score_m=958, distance_m=924)]
+        for more_m, wanted in (5e-5, []), (0.01, [MISSING]):
+            beyond = [
+                each._replace(piece=1, share=share, score_m=other.score_m + more_m)
+                for each, other, share in zip(near, reversed(near), (0.21, 0.79))
+            ]
+            self.assertEqual(faults([near[0], beyond[1]], near + beyond, stated_m=924), wanted)
+            self.assertEqual(faults([near[0]], near + beyond, stated_m=924), [MISSING])
+
     def test_a_missing_tie_is_a_fault_also_with_a_road_that_is_drawn_the_other_way(self):
         twin = FORWARD._replace(segment=8, road=4, is_against_points=True)
         self.assertEqual(faults([FORWARD], [FORWARD, twin]), [MISSING])

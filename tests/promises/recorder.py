@@ -23,7 +23,10 @@ class Recorder:
         self.folder, self.urls, self.world, self.options = folder, urls, world, options
         self.query = [node for node in urls if node[0] == "q"]
         self.log, self.tools, self.rnd = Log(folder, "faults"), Tools(folder), random.Random(options.seed)
-        asked = {name: getattr(options, name) for name in ("seed", "seconds", "feeds_fail", "timing", "load", "trips")}
+        asked = {
+            name: getattr(options, name)
+            for name in ("seed", "seconds", "feeds_fail", "timing", "load", "trips", "dispatch")
+        }
         Path(folder, "run.json").write_text(
             json.dumps(dict(urls=urls, query=self.query, world=world, **asked, **shape))
         )
@@ -81,7 +84,7 @@ class Recorder:
         if has_profiles := self.world.get("has_profiles", False):
             self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
         more = {"metrics": has_profiles, "facts": "yard" in self.world, "batches": self.options.batches}
-        more |= {"gateways": "gateways" in self.world, "trips": self.options.trips}
+        more |= {"gateways": "gateways" in self.world, "trips": self.options.trips, "dispatch": self.options.dispatch}
         more["named"] = os.path.exists(f"{self.folder}/callers.toml")
         for group in GROUPS + list(filter(more.get, more)):
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
@@ -139,7 +142,7 @@ class Recorder:
         self.explain()
         self.tools.end()
         self.verify(running)
-        for name in "archive", "export", "metric":
+        for name in "archive", "export", "metric", "legs":
             shutil.rmtree(f"{self.folder}/{name}", ignore_errors=True)
 
 
@@ -162,6 +165,9 @@ def add_options(parser):
     # This judges `progress`, and that all metrics have the same closures and jams. It is off for the same reason. See
     # journal/promises-of-0.11.md.
     add("--trips", action="store_true", help="adds drivers who navigate, and calls that compare metrics")
+    # This judges `Place`, distances, `via`, tours, and `Navigate` in a `Batch`. It is off for the same reason. See
+    # journal/last-promises-of-0.11.md.
+    add("--dispatch", action="store_true", help="adds the calls of a dispatcher that follows its fleet")
     # Anything but strict keeps a slow machine from failing the run. It is off, as time limits are promises too. Turn it
     # on beside other work, as in CI. See journal/one-harness.md.
     add("--timing", choices=("strict", "loose", "none"), default="strict", help="which time limits can fail the run")

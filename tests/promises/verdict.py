@@ -5,11 +5,12 @@ import re
 from pathlib import Path
 
 from judge import RECOVERY, Judge
-from rules import answers, metrics, named, overrides, service, traffic, trips
+from rules import answers, dispatch, metrics, named, overrides, service, traffic, trips
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
-RULES += [traffic.ages, traffic.feeds, traffic.standstills, traffic.marked_batches]
+RULES += [traffic.ages, traffic.longer_period, traffic.feeds, traffic.standstills, traffic.marked_batches]
 RULES += [traffic.gateways, traffic.borrowed_jams, traffic.foreseen_jams, trips.journeys, trips.closures_by_metric]
+RULES += [dispatch.rows, dispatch.followed_drivers, dispatch.tours, dispatch.fresh_routes]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
 RULES += [named.shares, named.tokens]

@@ -2,6 +2,7 @@
 from clients.batches import batches
 from clients.callers import libraries, plain, racers
 from clients.common import GROUP
+from clients.dispatch import dispatch
 from clients.facts import facts
 from clients.gateways import gateways
 from clients.metrics import metrics
@@ -25,6 +26,7 @@ GROUPS = {
     "facts": [facts],
     "gateways": [gateways],
     "trips": [journeys, closures_by_metric],
+    "dispatch": [dispatch],
     "named": [named],
     "watch": [watch],
 }

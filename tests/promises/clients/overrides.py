@@ -3,11 +3,20 @@ import itertools
 import random
 import time
 
-from clients.common import PARKS, WORLD, Roamer, going, log, note, pause, starting, thread
+from clients.common import PARKS, RUN, WORLD, Roamer, going, log, note, pause, starting, thread
 from world import along, point_on
 
 # The register that keeps its first speed.
 STANDING = 3
+# Runs that step the clocks have one more, whose speeds are short enough for a step to end, and long enough to return.
+LAPSING, LAPSING_S = 5, 85
+
+
+def await_turn():
+    """Each change cuts a longer period short. So in a run with one, changes come only in 13 s of every 50."""
+    while RUN.get("rest") and time.time() % 50 > 13 and pause(0.5):
+        pass
+    return going()
 
 
 def overrides():
@@ -21,12 +30,12 @@ def overrides():
         for step in range(10**9):
             while going() and not starting():
                 time.sleep(0.5)
-            if not going():
+            if not await_turn():
                 break
-            varies = step % 2 and register != STANDING
+            varies = step % 2 and register < STANDING
             kind = random.choice(("speed", "speed", "close", "remove", "short")) if varies else "speed"
             value = {"close": "closed", "remove": "free"}.get(kind, 30 + step % 60 / 2)
-            lasts = 20 if kind == "short" else 86400
+            lasts = 20 if kind == "short" else LAPSING_S if register == LAPSING else 86400
             action = {"close": True} if kind == "close" else {"speedKmh": value}
             body = {
                 "name": name,
@@ -42,7 +51,7 @@ def overrides():
             end = time.time() + (25 if r.ok else 1)
             while going() and time.time() < end and seen[0] != value:
                 time.sleep(0.2)
-            time.sleep(33 if kind == "short" and r.ok else random.uniform(0, 3))
+            pause(lasts + 13 if lasts < 86400 and r.ok else random.uniform(0, 3))
 
     def read(register, street, seen):
         roamer = Roamer()
@@ -57,7 +66,7 @@ def overrides():
 
     def ledger():
         roamer, entry = Roamer(timeout=4), 0
-        while pause(5):
+        while pause(5) and await_turn():
             body = {"durationS": 86400, "roads": {"ways": [str(PARKS[4][5]["way"])]}, "speedKmh": 30}
             node, r = roamer.call("SetOverride", {"name": f"kept-{(entry := entry + 1)}", **body})
             note("entry", node, r, entry=entry)
@@ -73,7 +82,7 @@ def overrides():
             kept = [int(n) for kind, n, o in found if kind == "kept" and o.get("inEffect")]
             note("list", node, r, of=int(r.body.get("snapshotId", 0)), listed=listed, kept=kept)
 
-    registers = [(i, PARKS[i][5], [None]) for i in range(4)]
+    registers = [(i, PARKS[i][5], [None]) for i in [*range(4)] + [LAPSING] * bool(RUN.get("own_clocks"))]
     return [thread(job, *r) for r in registers for job in (write, read)] + [thread(lists), thread(ledger)]
 
 
@@ -108,6 +117,7 @@ def closures():
             id, t0 = change(closed, step, id) if step else 0, time.time()
             log("closure", closed=closed, t=t0)
             pause(20 if closed else 15)
+            await_turn()
             log("closure", t=time.time())
 
     def visit():

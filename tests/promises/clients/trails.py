@@ -6,6 +6,12 @@ from clients.common import PARKS, Roamer, log, pause, thread, with_hints
 from world import free_fixes, metres, point_on
 
 
+def compare_places(*replies):
+    places = [r.body["sourcePositions"][0] for r in replies]
+    segments = [[at.get("segment", 0) for at in place["positions"]] for place in places]
+    return dict(segments=segments, apart_m=metres(*((place["lon"], place["lat"]) for place in places)))
+
+
 def trails():
     roamer = Roamer(timeout=4)
 
@@ -20,8 +26,10 @@ def trails():
                 bare | {"sources": [last | {"heading": 90}]},
             ):
                 if (twin := roamer.call("Matrix", body)[1]).id == r.id:
-                    heeded = r.snap.get("withTrails")
-                    log("trail", node=node, t=twin.t1, of=r.id, how=how, heeded=heeded, ms=r.ms[0], twin=twin.ms[0])
+                    found = dict(
+                        heeded=r.snap.get("withTrails"), ms=r.ms[0], twin=twin.ms[0], **compare_places(r, twin)
+                    )
+                    log("trail", node=node, t=twin.t1, of=r.id, how=how, **found)
 
     def match(fixes):
         node, r = roamer.call("Match", {"fixes": fixes})

@@ -2,7 +2,7 @@
 import random
 import time
 
-from clients.common import WORLD, Roamer, batch, going, log, note, pause, thread
+from clients.common import RUN, WORLD, Roamer, batch, going, log, note, pause, thread
 from clients.probes import FIX_EVERY_S
 from world import COLUMNS, FREE_KMH, LENGTH, NORTH, PROFILES, ROWS, along, point_on
 
@@ -36,7 +36,10 @@ def journeys():
             position["lat"] += STRAY_M * NORTH * (step % STRAY_EVERY == 0)
             request = {"position": position, "destination": home, "stops": [stop] * (driven < ONE_WAY_M)}
             while pause(0.1):
-                node, r = roamer.call("Navigate", request | route)
+                if RUN.get("dispatch") and random.random() < 0.5:
+                    node, (r, *_) = batch(roamer.call, [("Navigate", request | route)])
+                else:
+                    node, r = roamer.call("Navigate", request | route)
                 current = r.body.get("current", {})
                 seen = dict(left=current.get("distanceM", 0), problem=current.get("problem")) if r.ok else {}
                 note("journey", node, r, true=2 * ONE_WAY_M - driven, route_map=route["map"], **seen)

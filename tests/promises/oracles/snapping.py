@@ -226,10 +226,17 @@ class Snap:
                 yield here
 
     def has_place(self, place):
-        """Where two pieces of a winning segment tie, as on either side of a bend, it may be on either."""
-        within_m = SAME_SCORE_SHARE * place.score_m if place in self.winners else 0
-        tied = [one for one in self.winners if one.segment == place.segment]
-        tied = [one for one in tied if abs(one.score_m - place.score_m) < within_m]
+        """Where two pieces of a winning road tie, as on either side of a bend, each direction may be on either.
+
+        A piece scores as its better direction does. With a heading, that need not be the place's own.
+        """
+        here = [one for one in self.winners if (one.road, one.piece) == (place.road, place.piece)]
+        pieces = {
+            one.piece
+            for one, own in product(self.winners, here)
+            if one.road == own.road and abs(one.score_m - own.score_m) < SAME_SCORE_SHARE * own.score_m
+        }
+        tied = [one for one in self.candidates if one.segment == place.segment and one.piece in pieces]
         return any(each.is_at(position) for each in [place, *tied] for position in self.positions)
 
     def has_all_of(self, winner):

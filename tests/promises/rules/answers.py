@@ -54,12 +54,13 @@ def batches_and_trails(judge):
     for x in judge.record.of("batch"):
         judge.holds("G1", len(x.ids) == x.asked and set(x.ids) <= {x.of, None}, x)
     for x in judge.record.of("alike"):
-        judge.holds("G2" if x.how == "batch" else "G3", not x.differences, x)
+        judge.holds({"batch": "G2", "hints": "G3", "place": "G7", "navigate": "G12"}[x.how], not x.differences, x)
     for x in judge.record.of("trail"):
         if x.how == "hint":
             judge.holds("G3", x.ms == x.twin, x)
-        else:  # A second is a few metres. The other direction is a minute off.
-            judge.holds("G4", x.heeded and abs(x.ms - x.twin) <= 1000, x)
+        else:  # A trail smooths the last fix by up to a metre, which in a jam is worth over a second.
+            is_there = x.segments[0] == x.segments[1] and x.apart_m <= 3
+            judge.holds("G4", x.heeded and is_there and abs(x.ms - x.twin) <= max(1000, x.twin / 50), x)
     for x in judge.record.of("trace"):
         judge.holds("G5", abs(x.metres - x.driven) <= 0.02 * x.driven, x)
 

@@ -4,15 +4,33 @@ import math
 
 from judge import ONSET, Highest
 
+PERIOD = 5
+
+
+def may_have_ended(judge, change, look):
+    """Whether the calendar can have been past the override's end when the look's snapshot was made."""
+    set_by = change.t1 if change.status == 200 else look.t1
+    end = change.t0 + judge.leads(change.t0, set_by)[0] + change.lasts - 1
+    if end < look.t1:
+        return True
+    # A marked answer's age is only a lower bound.
+    made_after = change.t0 if look.degraded and not judge.at(look).calm else look.t0 - look.age / 1000 - PERIOD
+    for step, lead in judge.steps:
+        felt_until = step.t1 + ONSET
+        if step.t0 <= look.t1 and change.t0 <= felt_until and end < min(felt_until, look.t1) + lead:
+            if made_after <= felt_until or has_restarted_all(judge, step):
+                return True
+    return False
+
+
+def has_restarted_all(judge, step):
+    """Clocks that are wrong while every ingest node restarts can end an override for good."""
+    state = judge.state(step.t0, step.t1, after=0)
+    return any(state.down >= set(members) for members in state.member_sets)
+
 
 def overrides(judge):
-    def slack(change, look):
-        """An override ends by most clocks, so their steps since it was set move its end by as much."""
-        # Clocks that are ten minutes apart have no common lead, but most of them can have passed the end.
-        apart = [f for f in judge.faults if f.kind == "clocks_apart" and f.t0 <= look.t1 and change.t0 <= f.t1 + ONSET]
-        return sum(judge.leads(change.t0, look.t1)) + 600 * bool(apart) if change.lasts < 100 else 0
-
-    for register in range(4):
+    for register in sorted({c.register for c in judge.record.events["change"]}):
         changes = [c for c in judge.record.events["change"] if c.register == register]
         looks = [x for x in judge.record.of("register") if x.register == register and x.id and not judge.may_lag(x)]
         acked = [c for c in changes if c.status == 200]
@@ -22,7 +40,7 @@ def overrides(judge):
             fits = [
                 c.step
                 for c in changes
-                if c.t0 < x.t1 and (c.value == x.value or x.value == "free" and x.t1 > c.t0 + c.lasts - 1 - slack(c, x))
+                if c.t0 < x.t1 and (c.value == x.value or x.value == "free" and may_have_ended(judge, c, x))
             ]
             return max(fits, default=-1 if x.value == "free" else None)
 
@@ -71,13 +89,11 @@ def overrides(judge):
                     x,
                     f"it shows change {step}, and {due.step} ({due.value}) was confirmed {x.t0 - due.t1:.1f} s before",
                 )
-            if (
-                (c := by_step.get(step))
-                and c.lasts < 100
-                and x.t0 > c.t1 + c.lasts + 10 + slack(c, x)
-                and judge.at(x).calm
-            ):
-                judge.timely("O6", x.value == "free", x, f"it ended {x.t0 - c.t1 - c.lasts:.1f} s before")
+            if (c := by_step.get(step)) and judge.at(x).calm:
+                # One that was set while the calendar was ahead has a later end.
+                end = c.t1 + judge.leads(c.t0, c.t1)[1] + c.lasts
+                if x.t0 > end + 10:
+                    judge.timely("O6", x.value == "free", x, f"it ended {x.t0 - end:.1f} s before")
             if due and due.step == step and x.map != looks[0].map:
                 judge.judged["O5"] += 1
 

@@ -250,6 +250,7 @@ def meaningful(judge):
             judge.holds("check", f.dropped, f, "it dropped no packet")
     world = record.run.world or {}
     is_asked = {"sight": "yard" in world, "survey": "gateways" in world, "journey": record.run.trips}
+    is_asked["dispatched"] = record.run.dispatch
     is_asked["borrowed"] = record.run.trips and world.get("has_profiles")
     is_asked["foreseen"] = world.get("has_profiles")
     for kind in [kind for kind in (*QUERIES, "push") if is_asked.get(kind, True)]:
@@ -260,5 +261,6 @@ def meaningful(judge):
         "check", sum(before) <= len(before) / 10, whole, f"{sum(before)} streets were jammed before their batch"
     )
     expected = IN_EVERY_RUN + [id for feature, ids in IN_SOME_RUNS.items() if world.get(feature) for id in ids]
+    expected += "G7 G8 G9 G10 G11 G12".split() * bool(record.run.dispatch)
     for id in expected + ["G6", "O14"] * bool(record.run.trips) + ["P3"] * bool(is_asked["borrowed"]):
         judge.holds("check", judge.judged[id], whole, f"{id} was never put to the test")

@@ -1,5 +1,6 @@
 """The promises about probes: that they are kept, that they count soon, and that ages are honest."""
 import collections
+import itertools
 
 from judge import RECOVERY, Highest
 from world import CLEAN_MS, FREE_FLOW_MS, GATEWAYS, TOWNS
@@ -47,6 +48,18 @@ def ages(judge):
                 is_quiet = a.name not in ("near", "matching") and 0 < a.age <= STALE * 1000
                 judge.timely("L6", not a.degraded or is_quiet and a.age >= limit * 1000, a, ample=True)
                 judge.timely("B13", a.degraded or a.age < 30000 or is_quiet, a)
+
+
+def longer_period(judge):
+    """Snapshots come no further apart than the period that was set, and at times as far."""
+    if rest := judge.record.run.rest:
+        firsts = {a.id: a for a in sorted(judge.answers, key=lambda a: -a.t1)}
+        pairs = itertools.pairwise(firsts[id] for id in sorted(firsts))
+        gaps = [(b.t1 - a.t1, b) for a, b in pairs if judge.state(a.t1, b.t1).calm]
+        for gap, b in gaps:
+            judge.timely("N8", gap <= 7 + rest, b, f"the last snapshot came {gap:.1f} s before")
+        has_rested = any(gap > 3 + rest for gap, _ in gaps)
+        judge.holds("check", has_rested, judge.record.events["begin"][0], "the period never grew")
 
 
 def feeds(judge):
@@ -105,9 +118,12 @@ def borrowed_jams(judge):
 
 
 def foreseen_jams(judge):
-    """A departure gets the jam at most a forecast's lag after calls for now, and its age owns up to that."""
+    """A departure gets the jam with calls for now, or at most a forecast's lag later, and its age owns up to that."""
     for x, push, shown, why in later_looks(judge, "foreseen", "D11"):
-        if x.t0 > shown.t1 + FORECAST_LAG and judge.state(push.t0, x.t1).calm:
+        if judge.record.run.no_forecasts:
+            if x.id >= shown.id and x.map == shown.map and judge.state(push.t0, x.t1).calm:
+                judge.holds("D11", x.ms > CLEAN_MS, x, why)
+        elif x.t0 > shown.t1 + FORECAST_LAG and judge.state(push.t0, x.t1).calm:
             judge.timely("D11", x.ms > CLEAN_MS, x, why, ample=True)
 
 
