@@ -38,7 +38,7 @@ short_run(feeds loose 0.2 --seed 5 --ingest 3 --query 3 --feeds-fail 110
           --faults none:60,kill_zone:8,unplug_zone:8,none:15)
 short_run(metrics loose 0.2 --seed 6 --ingest 3 --query 3 --metrics
           --faults kill_query:6,switch+freeze_traffic:6,kill_leader:6)
-short_run(weeks none 0.1 --seed 6 --ingest 3 --query 3 --teams one --weeks --metrics --no-forecasts
+short_run(weeks none 0.1 --seed 6 --ingest 3 --query 3 --teams one --weeks
           --faults late_switch+all_traffic:1,late_switch+all_traffic:1)
 short_run(clocks none 0.1 --seed 7 --ingest 3 --query 3 --teams one --gateways --trips --feeds-fail 60
           --faults step_minority:15,none:30,step_forward:8,step_back+kill_leader:12,clocks_apart:8)

@@ -242,7 +242,7 @@ class Story(Record):
         legs = dict(dwells=[0, 1_500_000], durationMs=[400_000, 9000], arrivalMs=[400_000, 1_909_000], total=409_000)
         metrics = dict(metrics=["", SECOND_SLOT], alone=[[400_000, ""], [9000, SECOND_SLOT]], profile="car")
         self.add("tour", "tour", 110, depart=110_000, is_plain=[True, True], **legs, **metrics)
-        self.add("set off", "set-off", 30, planned=700, left=700, best=700)
+        self.add("set off", "set-off", 30, planned=700, left=700, best=700, is_same_start=True)
 
     def named_callers(self):
         self.call("dispatch", 171, client="dispatch-q0")
@@ -352,6 +352,7 @@ FLAWS = [
     ("G11", ["leg of plan_tour"], dict(walked=-1)),
     ("G12", ["alike by navigate"], dict(differences={"changeRoute": [True, None]})),
     ("G12", ["set off"], dict(left=690)),
+    ("G12", ["set off"], dict(best=710)),
     ("G12", ["set off"], dict(problem="closed")),
     ("G12", ["leg of navigate"], dict(least=699)),
     ("L5", ["call 10"], FAIL),

@@ -158,7 +158,8 @@ def navigate(roamer):
         current, best = r.body.get("current", {}), r.body["best"]
         found = dict(planned=route.body.get("durationMs", 0), left=current.get("durationMs", 0))
         found |= dict(best=best.get("durationMs", 0), problem=current.get("problem"), change=r.body.get("changeRoute"))
-        log("set-off", t=r.t1, of=r.id, **found, moved="moved" in route.body, tour=is_tour, request=trip)
+        is_same_start = best["positions"][0] == route.body["positions"][0]
+        log("set-off", t=r.t1, of=r.id, **found, is_same_start=is_same_start, request=trip)
     yield r.body["best"] | {"snapshot": r.snap}
 
 

@@ -8,8 +8,9 @@ from world import along, point_on
 
 # The register that keeps its first speed.
 STANDING = 3
-# Runs that step the clocks have one more, whose speeds are short enough for a step to end, and long enough to return.
-LAPSING, LAPSING_S = 5, 85
+# Runs that step the clocks have two more. Their speeds last for these seconds, which a step of 90 s or of 600 s
+# outruns, and which leave them time to return after it.
+LAPSING_S = {5: 85, 6: 500}
 
 
 def await_turn():
@@ -35,7 +36,7 @@ def overrides():
             varies = step % 2 and register < STANDING
             kind = random.choice(("speed", "speed", "close", "remove", "short")) if varies else "speed"
             value = {"close": "closed", "remove": "free"}.get(kind, 30 + step % 60 / 2)
-            lasts = 20 if kind == "short" else LAPSING_S if register == LAPSING else 86400
+            lasts = 20 if kind == "short" else LAPSING_S.get(register, 86400)
             action = {"close": True} if kind == "close" else {"speedKmh": value}
             body = {
                 "name": name,
@@ -82,7 +83,7 @@ def overrides():
             kept = [int(n) for kind, n, o in found if kind == "kept" and o.get("inEffect")]
             note("list", node, r, of=int(r.body.get("snapshotId", 0)), listed=listed, kept=kept)
 
-    registers = [(i, PARKS[i][5], [None]) for i in [*range(4)] + [LAPSING] * bool(RUN.get("own_clocks"))]
+    registers = [(i, PARKS[i][5], [None]) for i in [*range(4)] + [*LAPSING_S] * bool(RUN.get("own_clocks"))]
     return [thread(job, *r) for r in registers for job in (write, read)] + [thread(lists), thread(ledger)]
 
 

@@ -48,4 +48,7 @@ def tours(judge):
 
 def fresh_routes(judge):
     for x in judge.record.of("set-off"):
-        judge.holds("G12", not x.problem and not x.change and x.left == x.best == x.planned, x)
+        judge.holds("G12", not x.problem and x.left == x.planned, x, "its route is as it was planned")
+        # Beside a closure or a junction, the best route can start a few metres from where the planned one did.
+        if x.is_same_start:
+            judge.holds("G12", x.best == x.planned and not x.change, x, "no other route is faster")
