@@ -39,12 +39,21 @@ void exit_if_lease_is_lost(int descriptor) {
   std::_Exit(EXIT_FAILURE);
 }
 
+bool is_writable(int descriptor) { return (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY; }
+
 bool take_lease_for_this_thread(int descriptor) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   const f_owner_ex owner{.type = F_OWNER_TID, .pid = gettid()};
-  return ::fcntl(descriptor, F_SETOWN_EX, &owner) == 0 && ::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0;
+  const int type = is_writable(descriptor) ? F_WRLCK : F_RDLCK;
+  return ::fcntl(descriptor, F_SETOWN_EX, &owner) == 0 && ::fcntl(descriptor, F_SETLEASE, type) == 0;
+}
+
+void log_copy_of(int descriptor) {
+  const std::string name = present_name_of(descriptor);
+  if (is_writable(descriptor)) return spdlog::info("{} has been opened again, so this process uses a copy", name);
+  spdlog::warn("{} is being written to, so this process goes on with a copy; replace a map with mv, not cp", name);
 }
 
 void await_lease_signal() {
@@ -70,8 +79,7 @@ FileLease::FileLease(int descriptor, std::function<void()> let_go) {
           exit_if_lease_is_lost(descriptor);
           let_go();
           exit_if_lease_is_lost(descriptor);
-          spdlog::warn("{} is being written to, so this process goes on with a copy; replace a map with mv, not cp",
-                       present_name_of(descriptor));
+          log_copy_of(descriptor);
         }
         ::fcntl(descriptor, F_SETLEASE, F_UNLCK);
       }};

@@ -13,7 +13,8 @@ namespace kestrel::map {
 // The kernel waits 45 s at most. If it has taken the lease away, as while this process was paused, the process ends.
 class FileLease {
  public:
-  // Borrows `descriptor`, which is open only for reading and has no other lease. `let_go` runs on a thread of its own.
+  // Borrows `descriptor`, which has no other lease. If that is open for writing, the lease is given only while no other
+  // is open at all, and a reader ends it too. `let_go` runs on a thread of its own.
   FileLease(int descriptor, std::function<void()> let_go);
   FileLease(const FileLease&) = delete;
   ~FileLease();

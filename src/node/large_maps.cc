@@ -23,6 +23,12 @@ void leave_memory(const map::Map& map) {
   madvise(const_cast<char*>(map.file_bytes().data()), map.file_bytes().size(), MADV_DONTNEED);
 }
 
+// Its lease would refuse the remover, who does not wait. An ordinary reader waits until the lease has been given up.
+std::error_code remove_parts(const fs::path& file) {
+  std::ifstream{file}.close();
+  return remove_file(file);
+}
+
 bool is_due(Instant& last, Duration period) {
   const Instant now = BootClock::now();
   if (now < last + period) return false;
@@ -80,8 +86,7 @@ std::optional<map::Map> LargeMaps::reopen(const std::string& map_id) {
 
 void LargeMaps::note(const map::Map& map) {
   if (map.pager() != nullptr) return;
-  std::error_code ignored;
-  std::ignore = remove_file(folder_ / (map.id() + ".parts"));
+  std::ignore = remove_parts(folder_ / (map.id() + ".parts"));
   if (!is_large(map.file_bytes().size())) return;
   const std::optional<map::pb::Index> kept = kept_index(map.id());
   keep_index(kept ? *kept : map::index_of(map));
@@ -90,7 +95,8 @@ void LargeMaps::note(const map::Map& map) {
 
 void LargeMaps::remove(const std::string& map_id) {
   remove_or_throw(folder_ / (map_id + ".index"));
-  remove_or_throw(folder_ / (map_id + ".parts"));
+  const fs::path parts = folder_ / (map_id + ".parts");
+  if (const std::error_code failure = remove_parts(parts)) throw fs::filesystem_error{"cannot remove", parts, failure};
   const std::scoped_lock lock{mutex_};
   indexes_.erase(map_id);
   store_inodes_.erase(map_id);
@@ -126,16 +132,17 @@ std::shared_ptr<const map::PageStore> LargeMaps::better_store(const std::string&
   const fs::path whole = folder_ / (map_id + ".map");
   const fs::path parts = folder_ / (map_id + ".parts");
   const bool has_whole = inode_of(whole) != 0 || share_with_neighbours(whole);
-  std::error_code ignored;
   if (has_whole) {
-    std::ignore = remove_file(parts);
+    std::ignore = remove_parts(parts);
   } else {
     share_with_neighbours(parts);
   }
   const fs::path& best = has_whole ? whole : parts;
-  const std::scoped_lock lock{mutex_};
+  std::unique_lock lock{mutex_};
   if (store_inodes_.contains(map_id) && store_inodes_.at(map_id) == inode_of(best)) return nullptr;
+  lock.unlock();  // A neighbour may have to give up its lease first.
   auto store = std::make_shared<map::PageStore>(best, has_whole ? map::PageStore::kWhole : map::PageStore::kPartial);
+  lock.lock();
   store_inodes_[map_id] = inode_of(best);
   return store;
 }

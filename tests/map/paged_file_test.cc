@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <fstream>
 #include <future>
+#include <set>
 
 #include "base/clock.h"
 #include "base/hash.h"
@@ -228,6 +229,27 @@ TEST_F(PagedFileTest, SharesAWholeStoreAndCopiesNothingOfIt) {
     ++shared;
   }
   EXPECT_GT(shared, 0);
+}
+
+TEST_F(PagedFileTest, WritesAPageOnceUntilAnotherProgramOpensTheStore) {
+  const auto mapped_files = [&] {
+    std::set<std::string> names;
+    std::ifstream mappings{"/proc/self/maps"};
+    for (std::string line; std::getline(mappings, line);) {
+      if (line.find(folder_.path()) != std::string::npos) names.insert(line.substr(line.rfind('/')));
+    }
+    return names;
+  };
+  PagedFile file = open(store());
+  file.hold(std::vector<bool>(kPages, true));
+  EXPECT_TRUE(file.bytes() == truth_);
+  EXPECT_EQ(mapped_files(), std::set<std::string>{"/parts"});
+
+  std::ifstream{folder_ / "parts"}.close();
+  EXPECT_FALSE(mapped_files().contains("/parts"));
+  EXPECT_EQ(file.status().present_bytes, truth_.size());
+  EXPECT_TRUE(file.bytes() == truth_);
+  EXPECT_EQ(fetched_bytes_, truth_.size());
 }
 
 }  // namespace

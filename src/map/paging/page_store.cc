@@ -44,7 +44,7 @@ PageStore::~PageStore() {
 }
 
 std::unique_ptr<FileLease> PageStore::lease(std::function<void()> let_go) const {
-  if (!is_whole()) return nullptr;
+  if (descriptor_ < 0) return nullptr;
   auto lease = std::make_unique<FileLease>(descriptor_, std::move(let_go));
   return lease->was_granted() ? std::move(lease) : nullptr;
 }
@@ -71,7 +71,8 @@ std::string PageStore::read(Extent extent) const {
 
 // A shorter run would be read from the disk page by page.
 bool PageStore::check_in_place(Extent extent, const std::function<bool(std::string_view)>& is_sound) const {
-  return extent.size == kHugePageBytes && lock(F_RDLCK, extent) && look_aside(descriptor_, extent, is_sound);
+  return extent.size == kHugePageBytes && lock(F_RDLCK, extent) && has_data_at(extent.offset) &&
+         look_aside(descriptor_, extent, is_sound);
 }
 
 bool PageStore::write(uint64_t offset, std::string_view bytes) const {

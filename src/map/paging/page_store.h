@@ -33,7 +33,8 @@ class PageStore {
 
   bool is_whole() const { return descriptor_ >= 0 && kind_ == kWhole; }
   const std::filesystem::path& path() const { return path_; }
-  // Null unless the store is whole and the kernel gives a lease on it. The store must outlive that.
+  // Null unless the kernel gives one, which for a partial store it does only to its sole user. The store must outlive
+  // it.
   std::unique_ptr<FileLease> lease(std::function<void()> let_go) const;
 
   // These three take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for

@@ -16,6 +16,7 @@ constexpr uint64_t kRunBytes = PageStore::kHugePageBytes;
 constexpr uint64_t kMostUnstoredExtraBytes = 512 << 20;
 constexpr int kWorkersInLane = 3;
 constexpr Duration kPauseAfterFailure = 100ms;
+constexpr Duration kLongestCopying = 15s;
 
 thread_local bool touches_only_ask = false;
 
@@ -69,7 +70,8 @@ PagedFile::~PagedFile() {
 PagedFile::Status PagedFile::status() const {
   Status status{.faults = faults_};
   for (uint32_t page = 0; page < pages_.size(); ++page) {
-    const uint64_t bytes = has(page) ? extent_of({page, page + 1}).size : 0;
+    const uint64_t size = extent_of({page, page + 1}).size, bytes = has(page) ? size : 0;
+    status.held_bytes += pages_[page].is_held ? size : 0;
     status.present_bytes += bytes;
     status.unstored_bytes += pages_[page].is_unstored ? bytes : 0;
   }
@@ -120,7 +122,7 @@ void PagedFile::hold(const std::vector<bool>& pages) {
 
 // Once one call has waited for a far page, others will. Where all are on the disk already, they need not.
 void PagedFile::offer_stored_pages() {
-  if (!stores().is_leased || has_offered_.exchange(true)) return;
+  if (!stores().maps_whole() || has_offered_.exchange(true)) return;
   for (Page& page : pages_) page.is_offered = true;
   sem_post(&background_.news);
 }
@@ -193,25 +195,28 @@ Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
 
 bool PagedFile::open_stored(Run run, const Stores& stores) {
   const Extent extent = extent_of(run);
-  const auto open_in_place = [&] {
-    if (!stores.named->map_at(start_.get() + extent.offset, extent)) return false;
-    mark_open(run, true);
-    stores.nameless->release(extent);
-    return true;
-  };
   const auto is_right = [&](std::string_view content) { return is_sound(run, content); };
-  if (stores.is_leased && stores.named->check_in_place(extent, is_right) && open_in_place()) return true;
+  if (stores.is_leased && stores.named->check_in_place(extent, is_right) && open_in_place(run, stores)) return true;
   const std::string content = stores.named->read(extent);
   if (!is_right(content)) return false;
-  if (!stores.is_leased || !open_in_place()) open_copy(run, content, stores);
+  if (!stores.is_leased || !open_in_place(run, stores)) open_copy(run, content, stores);
   return true;
 }
 
 bool PagedFile::open_with(Run run, std::string_view content, const Stores& stores) {
   if (!is_sound(run, content)) return false;
-  // This serves the neighbours and the next start, which fetch the pages again if it fails.
-  std::ignore = stores.named->write(extent_of(run).offset, content);
-  open_copy(run, content, stores);
+  // With no lease this serves only the neighbours and the next start, which fetch the pages again if it fails.
+  const bool is_written = stores.named->write(extent_of(run).offset, content);
+  has_written_ = true;
+  if (!is_written || !stores.is_leased || !open_in_place(run, stores)) open_copy(run, content, stores);
+  return true;
+}
+
+bool PagedFile::open_in_place(Run run, const Stores& stores) {
+  const Extent extent = extent_of(run);
+  if (!stores.named->map_at(start_.get() + extent.offset, extent)) return false;
+  mark_open(run, true);
+  stores.nameless->release(extent);
   return true;
 }
 
@@ -247,13 +252,15 @@ void PagedFile::close(uint32_t page) {
 
 // What a disk has failed to write is right only until the kernel drops it from its cache.
 void PagedFile::check_writes() {
-  if (has_written_.exchange(false) && !stores().nameless->sync())
-    change_stores([](Stores& stores) { stores.nameless = std::make_shared<PageStore>(); });
+  if (!has_written_.exchange(false)) return;
+  const Stores now = stores();
+  if (now.is_leased && !now.named->is_whole() && !now.named->sync()) give_up_lease(now.named.get());
+  if (!now.nameless->sync()) change_stores([](Stores& stores) { stores.nameless = std::make_shared<PageStore>(); });
 }
 
 void PagedFile::sweep() {
   const Stores stores = this->stores();
-  if (stores.is_leased) return;
+  if (stores.maps_whole()) return;
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
     if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;
@@ -274,15 +281,29 @@ void PagedFile::move_to(std::shared_ptr<const PageStore> store) {
   const Stores earlier = stores();
   std::unique_ptr<FileLease> earlier_lease;
   change_stores([&](Stores& stores) {
-    earlier_lease = std::exchange(lease_, store->lease([this, leased = store.get()] {
-      change_stores([leased](Stores& now) { now.is_leased &= now.named.get() != leased; });
-    }));
+    earlier_lease = std::exchange(lease_, store->lease([this, leased = store.get()] { give_up_lease(leased); }));
     stores.named = std::move(store);
     stores.is_leased = lease_ != nullptr;
   });
 }
 
-void PagedFile::change_stores(const std::function<void(Stores&)>& change) {
+// The kernel waits only so long for the copy. A mere reader of a partial store must not end the process, however slow
+// the disk is, and removing that store must not copy what is no longer held.
+void PagedFile::give_up_lease(const PageStore* leased) {
+  const Instant deadline = BootClock::now() + kLongestCopying;
+  bool is_partial = false;
+  const auto end_lease = [&](Stores& now) {
+    if (now.named.get() != leased) return;
+    is_partial = std::exchange(now.is_leased, false) && !leased->is_whole();
+  };
+  const auto is_needed = [](const Page& page) { return page.is_held || page.was_touched; };
+  change_stores(end_lease, [&](Run run) {
+    const std::span pages = std::span{pages_}.subspan(run.first, run.end - run.first);
+    return is_partial && (BootClock::now() > deadline || std::ranges::none_of(pages, is_needed));
+  });
+}
+
+void PagedFile::change_stores(const std::function<void(Stores&)>& change, const std::function<bool(Run)>& closes) {
   const std::scoped_lock one_at_a_time{moving_};
   const Stores keeps_its_locks = stores();
   Stores next = keeps_its_locks;
@@ -293,19 +314,22 @@ void PagedFile::change_stores(const std::function<void(Stores&)>& change) {
   }
   // Page by page, all the huge pages would be lost.
   const uint32_t step = std::max<uint32_t>(1, kRunBytes / page_bytes_);
-  for (uint32_t first = 0; first < pages_.size(); first += step)
-    move({first, std::min<uint32_t>(first + step, pages_.size())}, next);
+  for (uint32_t first = 0; first < pages_.size(); first += step) {
+    const Run run{first, std::min<uint32_t>(first + step, pages_.size())};
+    move(run, next, closes && closes(run));
+  }
   sem_post(&background_.news);
 }
 
-void PagedFile::move(Run pages, const Stores& stores) {
+void PagedFile::move(Run pages, const Stores& stores, bool closes) {
   for (uint32_t page = pages.first; page < pages.end; ++page) {
     while (pages_[page].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
   }
   for (Run run{pages.first, pages.first}; run.first < pages.end; run.first = ++run.end) {
     while (run.end < pages.end && has(run.end)) ++run.end;
     const auto [offset, size] = extent_of(run);
-    if (size == 0 || open_stored(run, stores) || open_with(run, std::string{bytes().substr(offset, size)}, stores))
+    if (size == 0) continue;
+    if (!closes && (open_stored(run, stores) || open_with(run, std::string{bytes().substr(offset, size)}, stores)))
       continue;
     for (uint32_t page = run.first; page < run.end; ++page) close(page);
   }

@@ -25,8 +25,8 @@ namespace kestrel::map {
 // unchecked one for data. A thread that touches one waits until it has been fetched, for as long as that takes. Those
 // that must not wait call ask() first.
 //
-// A checked page cannot change. It is mapped from the store only while a lease keeps writers off that. Otherwise it is
-// copied into a file that has no name, or into memory if the disk has no room.
+// A checked page cannot change. It is mapped from the store only while a lease keeps other writers off that. Otherwise
+// it is copied into a file that has no name, or into memory if the disk has no room.
 //
 // Every method may be called from any thread.
 class PagedFile {
@@ -47,6 +47,8 @@ class PagedFile {
     uint64_t present_bytes = 0;
     // Those of them that are not on the disk.
     uint64_t unstored_bytes = 0;
+    // Of the pages that are held, whether or not they are there yet.
+    uint64_t held_bytes = 0;
     // How many pages were touched before they were there.
     uint64_t faults = 0;
     // Why the last fetch of held pages failed, if it did.
@@ -109,6 +111,8 @@ class PagedFile {
 
   // Where pages are looked for, and where they are mapped from.
   struct Stores {
+    bool maps_whole() const { return is_leased && named->is_whole(); }
+
     std::shared_ptr<const PageStore> named;
     // Whether pages may be mapped from that.
     bool is_leased = false;
@@ -116,8 +120,9 @@ class PagedFile {
   };
 
   Stores stores() const;
-  // Changes the stores, and returns once no page is mapped from one that is no longer to be used.
-  void change_stores(const std::function<void(Stores&)>& change);
+  // Changes the stores, and returns once no page is mapped from one that is no longer to be used. A run of pages for
+  // which `closes` holds is not moved, and so is opened again when it is needed.
+  void change_stores(const std::function<void(Stores&)>& change, const std::function<bool(Run)>& closes = {});
   static bool on_touch(void* self, size_t offset);
   void work(const std::stop_token& stop, Lane& lane);
   Run take_run(Lane& lane, std::atomic<bool> Page::* wants);
@@ -126,10 +131,12 @@ class PagedFile {
   // These are the only ways for a page to become readable.
   bool open_stored(Run run, const Stores& stores);
   bool open_with(Run run, std::string_view content, const Stores& stores);
+  bool open_in_place(Run run, const Stores& stores);
   void open_copy(Run run, std::string_view checked, const Stores& stores);
   void advise(Run run, int advice) const;
   void mark_open(Run run, bool is_stored);
-  void move(Run pages, const Stores& stores);
+  void move(Run pages, const Stores& stores, bool closes);
+  void give_up_lease(const PageStore* leased);
   void close(uint32_t page);
   void check_writes();
   Extent extent_of(Run run) const;
