@@ -162,6 +162,15 @@ class MapParts(PartsCluster):
         self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
+    def test_1_with_far_drivers_who_are_finishing_a_matrix_fetches_few_roads_too(self):
+        ends = [place for place in self.places if place != self.places[2]]
+        had, waits = self.total("kestrel_map_bytes"), self.total("kestrel_map_waits_total")
+        for start, end in itertools.permutations(ends, 2):
+            finishing = start | {"via": [start | {"lat": start["lat"] + 0.004, "dwellMs": 45_000}]}
+            self.answer("Matrix", {"sources": [end, finishing], "targets": [end], "withDistances": True})
+        self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
+        self.assertEqual(self.total("kestrel_map_waits_total"), waits)
+
     def test_2_calls_across_regions_get_their_roads_from_peers_when_the_ingest_node_is_lost(self):
         call = {"sources": self.places, "targets": self.places[:1], "minSnapshot": 1}
         for place in self.places:

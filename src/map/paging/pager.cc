@@ -137,10 +137,14 @@ bool Pager::is_copy(const Map& map, SegmentId id) const {
                                                                        : std::ranges::binary_search(copies_, id.value);
 }
 
+bool Pager::ask_for_record(const Map& map, SegmentId id) {
+  return ask_for_bytes(std::as_bytes(std::span{&map.segment(id), 2}));
+}
+
 bool Pager::ask_for_lines(const Map& map, std::span<const SegmentId> segments) {
   bool is_there = true;
   for (const SegmentId id : segments) {
-    is_there &= ask_for_bytes(std::as_bytes(std::span{&map.segment(id), 2})) &&
+    is_there &= ask_for_record(map, id) &&
                 ask_for_bytes(std::as_bytes(std::span{&map.road(map.segment(id).road), 2})) &&
                 ask_for_bytes(std::as_bytes(map.points(map.segment(id).road)));
   }

@@ -49,7 +49,9 @@ class Pager {
     return has(map, place, reach) || check_around(map, place, reach, Check::kAsk);
   }
   bool ask(std::span<const SegmentId> segments);
-  // Only for Map::segment of each, and their roads' points.
+  // Only for Map::segment of it and of the next.
+  bool ask_for_record(const Map& map, SegmentId id);
+  // Likewise for each, and for their roads' points.
   bool ask_for_lines(const Map& map, std::span<const SegmentId> segments);
 
   // Has these regions and their surroundings fetched in the background, and kept in place of any others.

@@ -58,7 +58,10 @@ class FarPoints {
     batch.set_min_snapshot(1);
     for (const Far& far : points) {
       v1::MatrixRequest& to_itself = *batch.add_calls()->mutable_matrix();
-      *to_itself.add_sources() = *to_itself.add_targets() = *far.point;
+      v1::Point& alone = *to_itself.add_targets() = *far.point;
+      alone.clear_via();
+      alone.clear_dwell_ms();
+      *to_itself.add_sources() = alone;
       to_itself.set_with_positions(true);
       if (map_.profile() != Profile::kCar) to_itself.set_profile(std::string{name_of(map_.profile())});
     }
@@ -86,12 +89,25 @@ class FarPoints {
     if (placements[0].hint().empty()) return false;
     far.point->set_hint(map::vouched_for(placements[0].hint()));
     const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
-    return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
+    if (far.role != Role::kWaypoint) return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
+    return placer.is_placed_by_hint(*far.point, Role::kEnd, map_.profile()) &&
+           add_passed(placer.snap(*far.point, Role::kEnd, map_.profile()));
+  }
+
+  // To pass a place takes only its segments' records, unless they have copies for a restriction or a zone.
+  bool add_passed(const map::Snap& snap) {
+    const auto has_copy = [this](map::Position at) {
+      return map_.segments().contains(at.segment.next()) && map::is_copy(map_, at.segment.next());
+    };
+    if (std::ranges::any_of(snap.positions(), has_copy)) return false;
+    for (const map::Position at : snap.positions()) need_records_.push_back(at.segment);
+    return true;
   }
 
   bool ask_for_the_rest() {
     std::erase_if(need_roads_, [this](const v1::Point* point) { return RoadsNeeded::ask(map_, *point); });
-    return need_roads_.empty();
+    std::erase_if(need_records_, [this](SegmentId id) { return map_.pager()->ask_for_record(map_, id); });
+    return need_roads_.empty() && need_records_.empty();
   }
 
   const Staged& staged_;
@@ -100,6 +116,7 @@ class FarPoints {
   const Instant deadline_;
   std::map<RegionId, std::vector<Far>> by_region_;
   std::vector<const v1::Point*> need_roads_;
+  std::vector<SegmentId> need_records_;
 };
 
 // It may be another node's, which must not be passed round.
@@ -136,17 +153,18 @@ net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged&
   co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
 }
 
-// Roads that are avoided may move a point, a mixed fleet's pickup is placed in several graphs, and passing a `via`
-// takes the turns there.
+// Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
-  const bool needs_roads = std::any_of(request.sources().begin(), request.sources().end(), [](const v1::Point& point) {
-    return !point.profile().empty() || !point.via().empty();
-  });
+  const bool needs_roads = std::any_of(request.sources().begin(), request.sources().end(),
+                                       [](const v1::Point& point) { return !point.profile().empty(); });
   if (needs_roads || only_places(request) || !request.avoid().empty())
     co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
   FarPoints points{staged, CallPoints{request}.profile, tools, deadline};
-  for (v1::Point& point : *request.mutable_sources()) points.add(point, Role::kStart);
+  for (v1::Point& point : *request.mutable_sources()) {
+    points.add(point, Role::kStart);
+    for (v1::Point& via : *point.mutable_via()) points.add(via, Role::kWaypoint);
+  }
   for (v1::Point& point : *request.mutable_targets()) points.add(point, Role::kEnd);
   co_return co_await points.make_placeable();
 }
