@@ -40,9 +40,12 @@ uint64_t usable_memory_bytes(const std::filesystem::path& root) {
   return least;
 }
 
+uint64_t allocated_bytes(const std::filesystem::path& root) {
+  return number_in(root / "proc/self/status", "RssAnon:").value_or(0) << 10;
+}
+
 MemoryUse memory_use(const std::filesystem::path& root) {
-  MemoryUse use{.allocated = number_in(root / "proc/self/status", "RssAnon:").value_or(0) << 10,
-                .limit = usable_memory_bytes(root)};
+  MemoryUse use{.allocated = allocated_bytes(root), .limit = usable_memory_bytes(root)};
   use.available = number_in(root / "proc/meminfo", "MemAvailable:").value_or(use.limit >> 10) << 10;
   for (const std::filesystem::path& group : cgroup_folders("memory", root)) {
     const std::optional<uint64_t> limit = limit_of(group);

@@ -20,6 +20,9 @@ struct MemoryUse {
 };
 MemoryUse memory_use(const std::filesystem::path& root = "/");
 
+// MemoryUse::allocated alone.
+uint64_t allocated_bytes(const std::filesystem::path& root = "/");
+
 // Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so it is for rare occasions.
 void release_free_memory();
 

@@ -71,6 +71,18 @@ void add_process(Page& page, const Vitals& vitals) {
       .add(vitals.map_pages.faults);
 }
 
+void add_memory(Page& page, const query::MemoryAccount& memory) {
+  page.gauge("kestrel_query_memory_limit_bytes", "What all kinds of its memory are to fit in").add(memory.limit);
+  page.gauge("kestrel_query_memory_bytes", "Its own memory, and the pages of the map that its regions need");
+  for (const auto& [kind, bytes] : {std::pair{"pages", memory.pages},
+                                    {"costs", memory.costs},
+                                    {"labels", memory.labels},
+                                    {"idle", memory.idle},
+                                    {"rest", memory.rest()}}) {
+    page.add(bytes, {{"kind", kind}});
+  }
+}
+
 prometheus::ClientMetric::Histogram histogram_of(const net::CallCounts& counts) {
   const auto& bounds = net::CallCounts::kBounds;
   prometheus::ClientMetric::Histogram histogram{.sample_sum = counts.seconds};
@@ -232,6 +244,7 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   }
   if (vitals.metric_bytes)
     page.gauge("kestrel_metric_bytes", "Memory that departures and avoided roads take").add(*vitals.metric_bytes);
+  if (vitals.memory) add_memory(page, *vitals.memory);
   if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
     add_placement(page, vitals);
     add_store(page, *vitals.store);

@@ -204,6 +204,7 @@ Vitals Node::vitals() const {
     vitals.is_callers_file_broken = !callers_file_->problem().empty();
   }
   if (query_) vitals.metric_bytes = query_->metric_bytes();
+  if (query_) vitals.memory = query_->memory();
   if (query_) vitals.snapshot = query_->newest_snapshot();
   if (ingest_) {
     vitals.snapshot = ingest_->newest_snapshot();

@@ -10,6 +10,7 @@
 #include "ingest/intake/probe_counts.h"
 #include "map/paging/paged_file.h"
 #include "net/callers.h"
+#include "query/staging/memory_account.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
 
@@ -34,6 +35,7 @@ struct Vitals {
   Duration degraded_after = snapshot::kDegradedAfter;
   // Of a query node: what its metrics take, besides the live one.
   std::optional<uint64_t> metric_bytes;
+  std::optional<query::MemoryAccount> memory;
   // The named ones.
   std::vector<const net::Caller*> callers;
   bool is_callers_file_broken = false;

@@ -245,6 +245,7 @@ void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& re
     }
   }
   report_lease(report, now);
+  metrics_.set_room(stager_.room_for_metrics());
   stager_.leave_room_for(metrics_.bytes_beyond_budget());
   const StagedPtr newest = shelf_.newest();
   if (!newest) return;

@@ -49,6 +49,7 @@ class QueryRole {
   const snapshot::LeaseHolder& lease() const { return lease_; }
   snapshot::LeaseHolder& lease() { return lease_; }
   uint64_t metric_bytes() const { return metrics_.bytes(); }
+  MemoryAccount memory() const { return stager_.memory(); }
   bool answers_without_lease() const { return answers_without_lease_; }
   // Null until one is heard of.
   snapshot::SnapshotPtr newest_heard() const { return feed_.newest(); }

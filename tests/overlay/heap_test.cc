@@ -40,5 +40,18 @@ TEST(Heap, GivesBackOnlyPagesThatHaveLongBeenIdle) {
   EXPECT_EQ(std::count(kept.get(), kept.get() + 3 * kMiB, std::byte{1}), 3 * kMiB);
 }
 
+TEST(Heap, CountsWhatIsTakenAndIdleAndGivesThatBackOnDemand) {
+  const Heap::Use before = Heap::use_by(Heap::Kind::kLabels);
+  Heap heap{16 * kMiB, Heap::Kind::kLabels};
+  Heap::Piece kept = heap.take(4 * kMiB - 64), dropped = heap.take(6 * kMiB - 64);
+  std::fill_n(heap.first(), 10 * kMiB, std::byte{1});
+  dropped = nullptr;
+  EXPECT_EQ(Heap::use_by(Heap::Kind::kLabels).taken, before.taken + 4 * kMiB);
+  EXPECT_EQ(Heap::use_by(Heap::Kind::kLabels).idle, before.idle + 6 * kMiB);
+  Heap::release_all_idle_pages();
+  EXPECT_LE(Heap::use_by(Heap::Kind::kLabels).idle, before.idle);
+  EXPECT_EQ(std::count(heap.first(), heap.first() + 10 * kMiB, std::byte{1}), 4 * kMiB);
+}
+
 }  // namespace
 }  // namespace kestrel::overlay

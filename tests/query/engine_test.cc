@@ -668,6 +668,8 @@ TEST_F(Street, AShelfKeepsTheOldestClaimedSnapshotsThatFitUntilTheirClaimsLapse)
   shelf.set_in_service(5);
   EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 3, 5));
   EXPECT_EQ(shelf.choose(0)->id(), 5);
+  shelf.set_short_of_memory(true);
+  EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 5));
   EXPECT_THAT(kept_at(now + 2s), testing::ElementsAre(5));
 }
 

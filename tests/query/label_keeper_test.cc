@@ -79,25 +79,68 @@ TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
 }
 
-TEST_F(Labelling, LeavesRoomForThePagesOfRegionsThatItDoesNotHold) {
-  const RegionId own{2};
-  for (const RegionId region : map.regions()) {
-    if (region != own) costs.regions[region] = nullptr;
-  }
-  held_segments = map.region(own).segments.size();
-  const overlay::LabelLayout one{costs.regions[own]->shared_layout()};
-  const uint64_t label_bytes = one.bytes() + 2 * one.most_label_bytes();
-  const uint64_t own_bytes = held_segments * (LabelKeeper::kBytesInUse - LabelKeeper::kPageBytes) + label_bytes;
-  const uint64_t page_bytes = map.segments().size() * LabelKeeper::kPageBytes;
-  const auto labelled_in = [&](uint64_t memory) {
-    LabelKeeper keeper{memory / kBytesForEachSegment};
+// A node with room for one region's labels and lengths, and a step of the overrun.
+class MeasuredMemory : public Labelling {
+ protected:
+  MeasuredMemory() {
+    distances = 1;
     stage(keeper, {});
-    return stage(keeper, {{own.value, 1000}});
+  }
+
+  // After a snapshot in which the node has had `more` than its regions and labels were planned to take.
+  std::string labels_after(uint64_t more, uint64_t more_pages = 0) {
+    const uint64_t pages = held_segments * LabelKeeper::kPageBytes;
+    keeper.note_memory({.limit = memory,
+                        .pages = pages + more_pages,
+                        .own = held_segments * LabelKeeper::kBytesInUse - pages + label_bytes + more,
+                        .labels = label_bytes},
+                       held_segments, now += period);
+    if (stage(keeper, {{2, 1000}}).empty()) return "none";
+    const overlay::RegionLabels& labels = *costs.labels[RegionId{2}];
+    label_bytes = bytes_of(labels);
+    return has_lengths(labels) ? "lengths" : "labels";
+  }
+
+  const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
+  const uint64_t room = one.bytes() + 2 * (one.most_label_bytes() + one.length_bytes()) + 2 * kBytesForEachSegment;
+  const uint64_t memory = (held_segments * LabelKeeper::kBytesInUse + room) / 400 * 400;
+  LabelKeeper keeper{memory / kBytesForEachSegment};
+  uint64_t label_bytes = 0;
+  Instant now;
+};
+
+TEST_F(MeasuredMemory, LengthsGiveWayFirstAndComeBackOnlyAfterMinutes) {
+  for (int i = 0; i < 3; ++i) ASSERT_EQ(labels_after(0), "lengths");
+  EXPECT_EQ(labels_after(2 * one.length_bytes()), "labels");
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(labels_after(0), "labels");
+  for (int i = 0; i < 10; ++i) labels_after(0);
+  EXPECT_EQ(labels_after(0), "lengths");
+}
+
+TEST_F(MeasuredMemory, LabelsGiveWayOnceAThirdOfThePagesWouldNotFit) {
+  ASSERT_EQ(labels_after(0), "lengths");
+  EXPECT_EQ(labels_after(room), "labels");
+  EXPECT_EQ(labels_after(room + held_segments * LabelKeeper::kPageBytes / 3), "none");
+}
+
+TEST_F(MeasuredMemory, TheMarginsOfItsRegionsCountToo) {
+  ASSERT_EQ(labels_after(0), "lengths");
+  EXPECT_EQ(labels_after(0, 2 * room + held_segments * LabelKeeper::kPageBytes), "none");
+}
+
+TEST_F(Labelling, MakesLabelsThatRepayOnlyPartOfTheirWorkIfItHasThreadsToSpare) {
+  const auto labelled_after = [&](int calls, int threads) {
+    LabelKeeper keeper{1'000'000, threads};
+    stage(keeper, {});
+    return stage(keeper, {{1, calls}});
   };
-  // The pages get no more than half of the memory, or a small node on a large map could never have labels.
-  const uint64_t enough = own_bytes + std::min(page_bytes, own_bytes);
-  EXPECT_THAT(labelled_in(enough - 4 * kBytesForEachSegment), IsEmpty());
-  EXPECT_THAT(labelled_in(enough + 4 * kBytesForEachSegment), ElementsAre(own.value));
+  EXPECT_THAT(labelled_after(1, 1), ElementsAre(1));
+  EXPECT_THAT(labelled_after(1, 0), IsEmpty());
+  EXPECT_THAT(labelled_after(100, 0), ElementsAre(1));
+
+  LabelKeeper unchanging{1'000'000, 0};
+  for (int i = 0; i < 3; ++i) stage(unchanging, {});
+  EXPECT_THAT(stage(unchanging, {{1, 1}}), ElementsAre(1));
 }
 
 TEST_F(Labelling, HasLengthsOnlyWhileCallsAreMeasured) {

@@ -57,6 +57,15 @@ TEST_F(MetricCacheTest, APartInUseOutlastsAFloodThatStaysWithinTheBudget) {
   EXPECT_EQ(cache.in_demand(now), (std::map<MetricId, std::vector<RegionId>>{{key_of(0).metric, {kRegion}}}));
 }
 
+TEST(MetricCache, FavouredMetricsGoBeyondTheBudgetOnlyIntoRoomThatTheRegionsLeave) {
+  const MetricId kept = *MetricId::parse("no-toll");
+  MetricCache cache{100, 400, {kept}};
+  for (const auto [room, limit] : {std::pair{1000, 400}, {250, 250}, {0, 100}}) {
+    cache.set_room(room);
+    EXPECT_EQ(cache.limit_for(kept), limit);
+  }
+}
+
 TEST_F(MetricCacheTest, ADroppedPartTakesRoomUntilItsCallHasEnded) {
   add(0);
   StagedPtr view = cache.view_with(live, key_of(0).metric, IdVector<RegionId, MetricPartPtr>(map.regions().size()));

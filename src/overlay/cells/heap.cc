@@ -27,19 +27,57 @@ std::byte* first_huge_page(void* memory) {
   return static_cast<std::byte*>(memory) + (round_up(address, kHugePage) - address);
 }
 
+struct AllHeaps {
+  std::mutex mutex;
+  std::set<Heap*> heaps;
+};
+
+// It is never destroyed, as threads may still drop heaps when the process exits.
+AllHeaps& all_heaps() {
+  static AllHeaps& all = *new AllHeaps;
+  return all;
+}
+
 }  // namespace
 
-Heap::Heap(size_t bytes)
-    : room_bytes_(bytes),
+Heap::Heap(size_t bytes, Kind kind)
+    : kind_(kind),
+      room_bytes_(bytes),
       bytes_(round_up(bytes, kHugePage)),
       mapping_(reserve(bytes_ + kHugePage)),
       first_(first_huge_page(mapping_)),
       idle_snapshots_(bytes_ / kHugePage, kIdleSnapshots) {
   if (bytes >= HeapSource::kSnapshotsInAHeap * kHugePage) madvise(first_, bytes_, MADV_HUGEPAGE);
   add_hole(0, bytes);
+  const std::scoped_lock lock{all_heaps().mutex};
+  all_heaps().heaps.insert(this);
 }
 
-Heap::~Heap() { munmap(mapping_, bytes_ + kHugePage); }
+Heap::~Heap() {
+  {
+    const std::scoped_lock lock{all_heaps().mutex};
+    all_heaps().heaps.erase(this);
+  }
+  munmap(mapping_, bytes_ + kHugePage);
+}
+
+Heap::Use Heap::use_by(Kind kind) {
+  Use use;
+  const std::scoped_lock lock{all_heaps().mutex};
+  for (Heap* const heap : all_heaps().heaps) {
+    if (heap->kind_ != kind) continue;
+    const std::scoped_lock own_lock{heap->mutex_};
+    const size_t pages = std::ranges::count_if(heap->idle_snapshots_, [](int idle) { return idle < kIdleSnapshots; });
+    use.taken += heap->taken_bytes_;
+    use.idle += std::min(pages * kHugePage, heap->end_) - heap->taken_bytes_;
+  }
+  return use;
+}
+
+void Heap::release_all_idle_pages() {
+  const std::scoped_lock lock{all_heaps().mutex};
+  for (Heap* const heap : all_heaps().heaps) heap->age_idle_pages(kIdleSnapshots);
+}
 
 size_t Heap::room_for(size_t bytes) { return round_up(bytes, kCacheLine) + kCacheLine; }
 
@@ -54,11 +92,14 @@ Heap::Piece Heap::take(size_t bytes) {
   remove_hole(offset, size);
   if (size > bytes) add_hole(offset + bytes, size - bytes);
   for (size_t page = offset / kHugePage; page * kHugePage < offset + bytes; ++page) idle_snapshots_[page] = 0;
+  taken_bytes_ += bytes;
+  end_ = std::max(end_, offset + bytes);
   return {first_ + offset, {this, bytes}};
 }
 
 void Heap::give_back(size_t offset, size_t bytes) {
   const std::scoped_lock lock{mutex_};
+  taken_bytes_ -= bytes;
   if (const auto after = holes_.find(offset + bytes); after != holes_.end()) {
     bytes += after->second;
     remove_hole(after->first, after->second);
@@ -73,14 +114,17 @@ void Heap::give_back(size_t offset, size_t bytes) {
   add_hole(offset, bytes);
 }
 
-void Heap::release_idle_pages() {
+void Heap::release_idle_pages() { age_idle_pages(1); }
+
+void Heap::age_idle_pages(uint8_t snapshots) {
   const std::scoped_lock lock{mutex_};
   for (auto hole = holes_by_size_.lower_bound({kHugePage, 0}); hole != holes_by_size_.end(); ++hole) {
     const auto [size, offset] = *hole;
     for (size_t page = round_up(offset, kHugePage) / kHugePage; (page + 1) * kHugePage <= offset + size; ++page) {
       uint8_t& idle = idle_snapshots_[page];
       if (idle == kIdleSnapshots) continue;
-      if (++idle == kIdleSnapshots) madvise(first_ + page * kHugePage, kHugePage, MADV_DONTNEED);
+      idle = std::min<int>(idle + snapshots, kIdleSnapshots);
+      if (idle == kIdleSnapshots) madvise(first_ + page * kHugePage, kHugePage, MADV_DONTNEED);
     }
   }
 }
@@ -103,7 +147,7 @@ void Heap::remove_hole(size_t offset, size_t bytes) {
 }
 
 std::shared_ptr<Heap> HeapSource::new_heap() const {
-  return std::make_shared<Heap>(std::min(kSnapshotsInAHeap * snapshot_bytes_, Heap::kMostBytes));
+  return std::make_shared<Heap>(std::min(kSnapshotsInAHeap * snapshot_bytes_, Heap::kMostBytes), kind_);
 }
 
 std::shared_ptr<Heap> HeapSource::other_than(const std::shared_ptr<Heap>& full) {

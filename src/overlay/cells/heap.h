@@ -20,6 +20,13 @@ class Heap {
   static constexpr size_t kMostBytes = size_t{8} << 30;
 
   struct Full {};
+  enum class Kind : uint8_t { kCosts, kLabels };
+  // In bytes.
+  struct Use {
+    uint64_t taken = 0;
+    // Has been written, and is in no piece now.
+    uint64_t idle = 0;
+  };
 
   struct GiveBack {
     void operator()(std::byte* piece) const { heap->give_back(piece - heap->first_, bytes); }
@@ -30,9 +37,13 @@ class Heap {
   // It must not outlive its heap.
   using Piece = std::unique_ptr<std::byte[], GiveBack>;
 
-  explicit Heap(size_t bytes);
+  explicit Heap(size_t bytes, Kind kind = Kind::kCosts);
   Heap(const Heap&) = delete;
   ~Heap();
+
+  // These two are for all the heaps of the process.
+  static Use use_by(Kind kind);
+  static void release_all_idle_pages();
 
   // How much of a heap a piece of this size takes.
   static size_t room_for(size_t bytes);
@@ -49,9 +60,11 @@ class Heap {
 
  private:
   void give_back(size_t offset, size_t bytes);
+  void age_idle_pages(uint8_t snapshots);
   void add_hole(size_t offset, size_t bytes);
   void remove_hole(size_t offset, size_t bytes);
 
+  const Kind kind_;
   const size_t room_bytes_;
   const size_t bytes_;
   void* const mapping_;
@@ -61,6 +74,9 @@ class Heap {
   // Sizes by offset, and both by size.
   std::map<size_t, size_t> holes_;
   std::set<std::pair<size_t, size_t>> holes_by_size_;
+  size_t taken_bytes_ = 0;
+  // Nothing beyond this has been handed out.
+  size_t end_ = 0;
   // For each huge page.
   std::vector<uint8_t> idle_snapshots_;
 };
@@ -72,7 +88,8 @@ class HeapSource {
   static constexpr size_t kSnapshotsInAHeap = 8;
 
   // `snapshot_bytes` is the most room that one snapshot takes, and at most Heap::kMostBytes.
-  explicit HeapSource(size_t snapshot_bytes) : snapshot_bytes_(snapshot_bytes) {}
+  explicit HeapSource(size_t snapshot_bytes, Heap::Kind kind = Heap::Kind::kCosts)
+      : snapshot_bytes_(snapshot_bytes), kind_(kind) {}
 
   // Returns make(heap). If very many snapshots are alive and fill the heap, it starts again with a new one.
   auto with_room(const auto& make) {
@@ -104,6 +121,7 @@ class HeapSource {
   std::shared_ptr<Heap> other_than(const std::shared_ptr<Heap>& full);
 
   const size_t snapshot_bytes_;
+  const Heap::Kind kind_;
   std::mutex mutex_;
   std::shared_ptr<Heap> heap_;
 };

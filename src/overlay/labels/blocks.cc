@@ -149,7 +149,7 @@ BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_le
   const size_t snapshot_bytes =
       Heap::room_for(bytes + line_bytes) + most_label_bytes + (with_lengths ? length_bytes : 0);
   fits &= snapshot_bytes <= Heap::kMostBytes;
-  heaps = std::make_unique<HeapSource>(snapshot_bytes);
+  heaps = std::make_unique<HeapSource>(snapshot_bytes, Heap::Kind::kLabels);
 }
 
 LabelLayout::LabelLayout(std::shared_ptr<const RegionLayout> layout, uint32_t block_segments, bool with_lengths)

@@ -45,13 +45,14 @@ bool MetricCache::is_favoured(const MetricId& metric) const {
 }
 
 uint64_t MetricCache::limit_for(const MetricId& metric) const {
-  if (is_favoured(metric)) return most_bytes_;
+  const uint64_t most = std::clamp(room_bytes_.load(), budget_bytes_, most_bytes_);
+  if (is_favoured(metric)) return most;
   uint64_t limit = budget_bytes_;
   for (const auto& [key, entry] : entries_) {
     if (!is_favoured(key.metric)) continue;
     for (const MetricPartPtr& part : entry.parts) limit += part->bytes_counted;
   }
-  return std::min(limit, most_bytes_);
+  return std::min(limit, most);
 }
 
 void MetricCache::drop_views_if(const auto& is_unwanted) {

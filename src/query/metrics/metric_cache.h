@@ -9,7 +9,7 @@
 namespace kestrel::query {
 
 // The parts that a node keeps, within a budget of bytes, and the *views* that are made of them: a Staged for one
-// snapshot and one metric. Only find() and bytes_alive() may be called from any thread.
+// snapshot and one metric. Only find(), set_room() and bytes_alive() may be called from any thread.
 class MetricCache {
  public:
   struct Key {
@@ -23,6 +23,9 @@ class MetricCache {
   // that start within the hour. They may take the cache up to `most_bytes`, while the others have `budget_bytes`.
   explicit MetricCache(uint64_t budget_bytes, uint64_t most_bytes = 0, std::set<MetricId> kept = {})
       : budget_bytes_(budget_bytes), most_bytes_(std::max(budget_bytes, most_bytes)), kept_(std::move(kept)) {}
+
+  // Favoured metrics take the cache beyond `budget_bytes` only as far as this, which the node's regions leave.
+  void set_room(uint64_t bytes) { room_bytes_ = bytes; }
 
   // Null if there is none.
   StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
@@ -93,6 +96,7 @@ class MetricCache {
 
   const uint64_t budget_bytes_;
   const uint64_t most_bytes_;
+  std::atomic<uint64_t> room_bytes_{UINT64_MAX};
   const std::set<MetricId> kept_;
   // Of the newest seal, when it was last tidied.
   int64_t unix_ms_ = 0;

@@ -30,6 +30,7 @@ constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
 constexpr Duration kLongestHoldUp = 1s;
 constexpr Duration kLongestHoldUpForKept = 3s;
+constexpr Duration kHoldUpPause = 20ms;
 // For kept metrics, and for parts that no switch waits for.
 constexpr Duration kBackgroundPatience = 20s;
 // From when the next is staged. Its parts make room as they go.
@@ -124,6 +125,7 @@ class MetricKeeper::Workshop {
 
   MetricBlobs& blobs() { return blobs_; }
   const MetricCache& cache() const { return cache_; }
+  void set_room(uint64_t bytes) { cache_.set_room(bytes); }
   bool keeps_metrics() const { return !kept_.empty(); }
   // A node that has served one map stays ready through a switch, as a few calls that wait do less harm than no node.
   bool has_kept_metrics(Home home) const {
@@ -137,11 +139,12 @@ class MetricKeeper::Workshop {
   void start(pb::BorderRequest request, Instant deadline, Callback<void(Result<pb::BorderResponse>)> done) {
     scope_.spawn(send_border(std::move(request), deadline, std::move(done)));
   }
-  std::future<void> start_renewal() {
-    std::promise<void> ended;
-    std::future<void> future = ended.get_future();
-    scope_.spawn(renew(std::move(ended)));
-    return future;
+  // The first is ready once the kept metrics are, and the second once all are.
+  std::pair<std::future<void>, std::future<void>> start_renewal() {
+    std::promise<void> kept_ended, ended;
+    std::pair futures{kept_ended.get_future(), ended.get_future()};
+    scope_.spawn(renew(std::move(kept_ended), std::move(ended)));
+    return futures;
   }
 
  private:
@@ -456,7 +459,7 @@ class MetricKeeper::Workshop {
   }
 
   // A part that fails is left to the call that needs it.
-  net::Task<> renew(std::promise<void> ended) {
+  net::Task<> renew(std::promise<void> kept_ended, std::promise<void> ended) {
     tidy();
     const StagedPtr newest = shelf_.newest();
     std::map<MetricId, std::vector<RegionId>> wanted = cache_.in_demand(scope_.now());
@@ -482,12 +485,17 @@ class MetricKeeper::Workshop {
             [renewal](const Result<StagedPtr>& view) { renewal.set(view.map([](const StagedPtr&) {})); });
     }
     for (const auto& [metric, renewal] : renewals) {
+      if (!kept_.contains(metric)) continue;
       const Result<> renewed = co_await renewal;
-      if (kept_.contains(metric)) note_kept(metric, renewed);
+      note_kept(metric, renewed);
     }
     if (!kept_.empty()) {
       const std::scoped_lock lock{made_once_mutex_};
       made_once_ = {newest->map_key, newest->regions()};
+    }
+    kept_ended.set_value();
+    for (const auto& [metric, renewal] : renewals) {
+      if (!kept_.contains(metric)) std::ignore = co_await renewal;
     }
     ended.set_value();
   }
@@ -575,13 +583,20 @@ void MetricKeeper::renew() {
   workshop_->blobs().follow_shelf();
   const bool keeps_metrics = workshop_->keeps_metrics();
   if (!keeps_metrics && bytes() == 0) return;
-  Duration hold_up = kLongestHoldUp;
-  if (const StagedPtr in_service = shelf_.choose(0); keeps_metrics && in_service)
-    hold_up = hold_up_for_kept(*in_service->snapshot, BootClock::now());
-  workshop_->start_renewal().wait_for(hold_up);
+  const Instant start = BootClock::now();
+  const auto [kept, all] = workshop_->start_renewal();
+  all.wait_for(kLongestHoldUp);
+  // A later snapshot may bring a closure meanwhile, which the one in service then learns that it lacks.
+  const auto may_wait = [&] {
+    const StagedPtr in_service = shelf_.choose(0);
+    return in_service && BootClock::now() - start < hold_up_for_kept(*in_service->snapshot, start);
+  };
+  while (may_wait() && kept.wait_for(kHoldUpPause) == std::future_status::timeout) continue;
 }
 
 bool MetricKeeper::has_kept_metrics(Home region) const { return workshop_->has_kept_metrics(region); }
+
+void MetricKeeper::set_room(uint64_t bytes) { workshop_->set_room(bytes); }
 
 uint64_t MetricKeeper::bytes() const { return workshop_->cache().bytes_alive(); }
 

@@ -52,6 +52,8 @@ class MetricKeeper {
   // Whether the kept metrics have been made once for a held region, or could not be.
   bool has_kept_metrics(Home region) const;
 
+  // See MetricCache::set_room.
+  void set_room(uint64_t bytes);
   uint64_t bytes() const;
   // What the favoured metrics have taken beyond `budget_bytes`.
   uint64_t bytes_beyond_budget() const { return std::max(bytes(), budget_bytes_) - budget_bytes_; }

@@ -9,9 +9,16 @@
 namespace kestrel::query {
 namespace {
 
-constexpr std::chrono::duration<double> kLabellingASegment = 25ns;
+// These two were timed on the same machine as the savings of LabelDemand. See journal/one-budget.md.
+constexpr std::chrono::duration<double> kLabellingASegment = 80ns;
 // Lengths are made only for the blocks that have changed, which is about a third.
-constexpr std::chrono::duration<double> kMeasuringASegment = 15ns;
+constexpr std::chrono::duration<double> kMeasuringASegment = 40ns;
+// A quicker call is worth a little CPU that no call waits for. So what repays only this part of its work is made too,
+// with up to this share of the node's threads.
+constexpr double kPartToSubsidize = 0.3;
+constexpr double kShareForSubsidies = 0.02;
+// A region that no probes have changed in so many stagings keeps its labels at no cost.
+constexpr int kStill = 4;
 // Calls come and go, and a region's first labels must fault their memory in, which costs as much as five more.
 constexpr double kGainToStart = 1.75;
 constexpr double kGainToKeep = 0.6;
@@ -19,33 +26,43 @@ constexpr Duration kGainMemory = 20s;
 // A snapshot that is staged again for other regions is no new sample.
 constexpr Duration kShortestSample = 1s;
 
+// One part in so many of the held pages is seldom read: the margins round regions, and the OSM nodes.
+constexpr uint64_t kColdPartOfPages = 3;
+constexpr uint64_t kStepsOfOverrun = 64;
+
+uint64_t less(uint64_t bytes, uint64_t by) { return bytes - std::min(by, bytes); }
+
 // One snapshot is in service while the next is staged.
 uint64_t room_for(const overlay::LabelLayout& layout, size_t label_bytes) { return layout.bytes() + 2 * label_bytes; }
 
 }  // namespace
 
 uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
-  const uint64_t bytes = max_segments_ * kBytesForEachSegment;
-  return bytes - std::min(held_segments * kBytesInUse, bytes);
+  return less(max_segments_ * kBytesForEachSegment, held_segments * kBytesInUse);
 }
 
-// Calls also read the roads of regions that the node does not hold, in time nearly all of them. A page that labels have
-// pushed out stops a serving thread for a read from disk, which costs more than labels save. So the whole map gets
-// room, up to half of the memory. See journal/room-for-pages.md.
-uint64_t LabelKeeper::bytes_for_other_pages(const overlay::Costs& costs) const {
-  const map::Map& map = costs.map();
-  uint64_t all = 0, held = 0;
-  for (const RegionId id : map.regions()) {
-    const uint64_t bytes = map.region(id).segments.size() * kPageBytes;
-    all += bytes;
-    if (costs.regions[id]) held += bytes;
-  }
-  return std::max(held, std::min(all, max_segments_ * kBytesForEachSegment / 2)) - held;
+uint64_t LabelKeeper::room_for_metrics(uint64_t held_segments) const {
+  return less(max_segments_ * kBytesForEachSegment, held_segments * (kBytesInUse - kPageBytes / kColdPartOfPages));
+}
+
+uint64_t LabelKeeper::planned_bytes() const {
+  uint64_t bytes = 0;
+  for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
+  return bytes;
+}
+
+void LabelKeeper::note_memory(const MemoryAccount& account, uint64_t held_segments, Instant now) {
+  const uint64_t memory = max_segments_ * kBytesForEachSegment;
+  const uint64_t for_labels = std::min(planned_for_labels_.note(planned_bytes(), now), account.labels + account.idle);
+  const uint64_t for_regions = planned_for_regions_.note(held_segments * kBytesInUse, now);
+  const uint64_t overrun = less(account.own + account.pages + memory, for_labels + for_regions + account.limit);
+  const uint64_t step = memory / kStepsOfOverrun + 1;
+  overrun_.note((overrun + step - 1) / step * step, now);
+  page_bytes_ = account.pages;
 }
 
 bool LabelKeeper::make_way_for(uint64_t held_segments) {
-  uint64_t bytes = 0;
-  for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
+  const uint64_t bytes = planned_bytes();
   // For the few seconds until label() chooses fewer, the pages of the map can give way.
   if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments) * 3 / 2)
     return false;
@@ -57,8 +74,12 @@ std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const ove
                                                 uint64_t held_segments, Instant now,
                                                 const std::function<bool()>& is_late, Duration rest) {
   weigh_calls(costs.map(), now, timers::kSnapshotPeriod + rest);
-  const uint64_t spare = spare_bytes(held_segments);
-  chosen_ = choose(costs, spare - std::min(bytes_for_other_pages(costs), spare));
+  for (const RegionId id : regions_.ids()) {
+    int& still_for = regions_[id].still_for;
+    still_for = last != nullptr && last->regions[id] == costs.regions[id] ? std::min(still_for + 1, kStill) : 0;
+  }
+  const uint64_t cold_bytes = std::min(overrun_.value(), page_bytes_ / kColdPartOfPages);
+  chosen_ = choose(costs, less(spare_bytes(held_segments), overrun_.value() - cold_bytes), cold_bytes);
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   for (const RegionId id : chosen_) {
     if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;
@@ -105,8 +126,7 @@ void LabelKeeper::weigh_calls(const map::Map& map, Instant now, Duration period)
 }
 
 void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, uint64_t left_bytes) {
-  const bool lengths_repay = gain_by_lengths >= (layout && layout->has_lengths() ? kGainToKeep : kGainToStart);
-  const auto wants_lengths = [&] { return lengths_repay && bytes.value_or(0) + length_bytes < left_bytes; };
+  const auto wants_lengths = [&] { return are_lengths_in_demand && bytes.value_or(0) + length_bytes < left_bytes; };
   const auto make = [&] {
     layout = std::make_shared<const overlay::LabelLayout>(cells, overlay::LabelLayout::kBlockSegments, wants_lengths());
   };
@@ -119,7 +139,7 @@ void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLay
   if (layout->has_lengths() != wants_lengths()) make();
 }
 
-std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes) {
+std::vector<RegionId> LabelKeeper::mark_demand(const overlay::Costs& costs) {
   // Those that have labels go first, so that memory does not change hands with every snapshot.
   const auto merit = [&](RegionId id) {
     return regions_[id].gain / (regions_[id].layout ? kGainToKeep : kGainToStart);
@@ -127,7 +147,30 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
   std::vector<RegionId> order;
   for (const RegionId id : regions_.ids()) order.push_back(id);
   std::ranges::sort(order, std::greater{}, merit);
-  const auto is_in_demand = [&](RegionId id) { return costs.regions[id] && merit(id) >= 1 && !regions_[id].is_unfit; };
+
+  std::chrono::duration<double> subsidies = kShareForSubsidies * threads_ * timers::kSnapshotPeriod;
+  const auto is_worth = [&](double its_merit, RegionId id, std::chrono::duration<double> a_segment) {
+    const auto work = a_segment * (regions_[id].still_for < kStill ? costs.map().region(id).segments.size() : 0);
+    if (its_merit >= 1) return true;
+    if (its_merit < kPartToSubsidize || work > subsidies) return false;
+    subsidies -= work;
+    return true;
+  };
+  for (const RegionId id : order)
+    regions_[id].is_in_demand =
+        costs.regions[id] && !regions_[id].is_unfit && is_worth(merit(id), id, kLabellingASegment);
+  for (const RegionId id : order) {
+    Region& region = regions_[id];
+    const double needed = region.layout && region.layout->has_lengths() ? kGainToKeep : kGainToStart;
+    region.are_lengths_in_demand =
+        region.is_in_demand && is_worth(region.gain_by_lengths / needed, id, kMeasuringASegment);
+  }
+  return order;
+}
+
+std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes, uint64_t not_for_lengths) {
+  const std::vector<RegionId> order = mark_demand(costs);
+  const auto is_in_demand = [&](RegionId id) { return regions_[id].is_in_demand && !regions_[id].is_unfit; };
 
   // Labels save several times as much as lengths of the same size, so lengths get only what all labels leave.
   uint64_t for_later_labels = 0;
@@ -144,7 +187,7 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
     for_later_labels -= kept_for[id];
     const bool is_wanted = is_in_demand(id) && region.bytes.value_or(0) < left_bytes;
     if (is_wanted)
-      region.lay_out(costs.regions[id]->shared_layout(), left_bytes - std::min(for_later_labels, left_bytes));
+      region.lay_out(costs.regions[id]->shared_layout(), less(left_bytes, for_later_labels + not_for_lengths));
     if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
       without_room += is_in_demand(id);
       region.layout = nullptr;

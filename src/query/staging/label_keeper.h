@@ -6,6 +6,8 @@
 
 #include "base/clock.h"
 #include "overlay/labels.h"
+#include "query/staging/memory_account.h"
+#include "query/staging/recent_peak.h"
 
 namespace kestrel::query {
 
@@ -45,17 +47,24 @@ class LabelDemand {
   std::vector<std::atomic<int64_t>> saved_by_lengths_us_;
 };
 
-// Decides which regions get block labels, and makes them: those whose calls repay the work, the most rewarding first,
-// as far as the node's memory goes. Use it from one thread at a time.
+// Decides which regions get block labels, and makes them: those whose calls repay the work, and a few more while
+// that is cheap, the most rewarding first and as far as the node's memory goes. Use it from one thread at a time.
 class LabelKeeper {
  public:
-  // What a held segment takes on a continent. Labels may have the rest, less the pages of other regions.
+  // What a held segment takes on a continent. Labels may have the rest, less what the node is found to take beyond.
   static constexpr uint64_t kBytesInUse = 340;
   // The part of that which is for the pages of its map and of the roads round its region.
   static constexpr uint64_t kPageBytes = 150;
 
   // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
-  explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}
+  // `threads` are those that answer calls.
+  explicit LabelKeeper(uint64_t max_segments, int threads = 1) : max_segments_(max_segments), threads_(threads) {}
+
+  // Takes a measurement from the end of a staging. Lengths give way to all that it shows beyond the plan, and labels
+  // once a third of the pages would not fit either.
+  void note_memory(const MemoryAccount& account, uint64_t held_segments, Instant now);
+  // What other metrics can have if labels have nothing. Any thread may call this.
+  uint64_t room_for_metrics(uint64_t held_segments) const;
 
   // Returns true, and starts again with none, if the labels are far from fitting beside so many held segments. The
   // caller then drops those that it has. One more region, as a busy node is given, must not cost it all its labels.
@@ -75,13 +84,17 @@ class LabelKeeper {
 
  private:
   struct Region {
-    // Gives it a layout for these cells, with lengths if they repay their work and fit too.
+    // Gives it a layout for these cells, with lengths if they are in demand and fit too.
     void lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, uint64_t left_bytes);
     uint64_t bytes_in_all() const { return bytes.value_or(0) + (layout->has_lengths() ? length_bytes : 0); }
 
     // What labels save as a multiple of what they cost.
     double gain = 0;
     double gain_by_lengths = 0;
+    // In how many stagings in a row its costs have not changed.
+    int still_for = 0;
+    bool is_in_demand = false;
+    bool are_lengths_in_demand = false;
     // Null unless it is labelled.
     std::shared_ptr<const overlay::LabelLayout> layout;
     // Of its labels and their layout, once that has been made. Before the first labels it is an upper bound.
@@ -92,12 +105,22 @@ class LabelKeeper {
   };
 
   uint64_t spare_bytes(uint64_t held_segments) const;
-  uint64_t bytes_for_other_pages(const overlay::Costs& costs) const;
+  uint64_t planned_bytes() const;
   void weigh_calls(const map::Map& map, Instant now, Duration period);
-  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
+  // Returns all regions, the most rewarding first.
+  std::vector<RegionId> mark_demand(const overlay::Costs& costs);
+  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes, uint64_t not_for_lengths);
 
   const uint64_t max_segments_;
+  const int threads_;
   uint64_t held_segments_ = 0;
+  // What has left the plan stays in memory until no call uses it. Were that an overrun, dropping some labels would
+  // cost the others too.
+  RecentPeak planned_for_labels_{45s};
+  RecentPeak planned_for_regions_{45s};
+  // It is held for long, so that memory does not change hands with every burst of calls.
+  RecentPeak overrun_{120s};
+  uint64_t page_bytes_ = 0;
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
   std::vector<RegionId> chosen_;

@@ -73,7 +73,7 @@ void Shelf::keep_only(std::span<const SnapshotId> ids, Instant now) {
     } else if (claimed_until_.contains(one->id())) {
       const Staged* const beside = last_claimed != nullptr ? last_claimed : answering.get();
       const uint64_t segments = beside != nullptr ? segments_beyond(*one, *beside) : held_segments(*one);
-      if (last_claimed != nullptr && claimed_segments + segments > max_segments_) continue;
+      if (last_claimed != nullptr && (is_short_of_memory_ || claimed_segments + segments > max_segments_)) continue;
       claimed_segments += segments;
       last_claimed = one.get();
       kept.push_back(without_labels(*one));

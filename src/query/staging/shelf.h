@@ -80,6 +80,8 @@ class Shelf {
   // Drops the others, but not the one that it answers from. Claimed ones stay without their labels: the oldest, and
   // then as many as fit.
   void keep_only(std::span<const SnapshotId> ids, Instant now = BootClock::now());
+  // While it is, only the oldest claimed snapshot stays.
+  void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
   void claim(SnapshotId id, Instant until);
   bool is_claimed(SnapshotId id, Instant now) const;
   // Of every snapshot. Their memory is freed once no call uses them.
@@ -109,6 +111,7 @@ class Shelf {
   // Ascending.
   std::vector<StagedPtr> staged_;
   std::atomic<SnapshotId> in_service_{0};
+  std::atomic<bool> is_short_of_memory_{false};
 };
 
 }  // namespace kestrel::query

@@ -9,6 +9,8 @@
 #include "base/priority.h"
 #include "base/side_by_side.h"
 #include "base/timers.h"
+#include "map/paging/pager.h"
+#include "overlay/cells/heap.h"
 #include "query/staging/yielding_arena.h"
 
 namespace kestrel::query {
@@ -20,6 +22,12 @@ constexpr Duration kRetryPause = 250ms;
 constexpr Duration kLongestStaging = timers::kSnapshotPeriod / 2;
 // Staging that has taken half of that has every thread for this long.
 constexpr Duration kHasteFor = 60s;
+// What any process takes. It comes on top of what --max-segments stands for, if the machine has it.
+constexpr uint64_t kFixedBytes = 128 << 20;
+// Trimming the C library's heaps makes calls wait. It has been in vain if it frees under this part of the memory.
+constexpr uint64_t kTrimmedInVain = 256;
+constexpr Duration kPauseAfterTrim = 30s;
+constexpr Duration kPauseAfterVainTrim = 120s;
 
 uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
   uint64_t segments = 0;
@@ -29,6 +37,19 @@ uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
     for (const RegionId region : regions) segments += map->region(region).segments.size();
   }
   return segments;
+}
+
+// A map that is not in parts has no margins to count.
+uint64_t page_bytes_for(const map::Library& maps, const Holdings& holdings) {
+  uint64_t bytes = 0;
+  for (const auto& held : holdings) {
+    const Result<map::Map> map = maps.find(held.first);
+    if (!map) continue;
+    bytes += map->pager() != nullptr
+                 ? map->pager()->file().status().held_bytes
+                 : std::min(map->file_bytes().size(), segments_in(maps, {held}) * LabelKeeper::kPageBytes);
+  }
+  return bytes;
 }
 
 bool has_same_speeds(const Staged& last, const snapshot::Snapshot& next, RegionId region) {
@@ -51,9 +72,10 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
       feed_(feed),
       shelf_(shelf),
       threads_(threads),
+      limit_bytes_(std::min(usable_memory_bytes(), max_segments * kBytesForEachSegment + kFixedBytes)),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
-      labels_(max_segments),
+      labels_(max_segments, threads),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
       preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {
   // Or the scratch of each new layout would stay in the process. Trimming it instead makes calls wait.
@@ -83,8 +105,31 @@ void Stager::follow(const snapshot::Timetable& timetable) {
 }
 
 void Stager::leave_room_for(uint64_t bytes) {
-  const uint64_t segments = bytes / LabelKeeper::kBytesInUse;
+  std::unique_lock lock{mutex_};
+  const uint64_t segments = beyond_share_.note(bytes, BootClock::now()) / LabelKeeper::kBytesInUse;
+  lock.unlock();
   if (segments_of_room_.exchange(segments) < segments) wake();
+}
+
+uint64_t Stager::room_for_metrics() const {
+  const std::scoped_lock lock{mutex_};
+  return labels_.room_for_metrics(segments_in(maps_, holdings_));
+}
+
+MemoryAccount Stager::memory() const {
+  const std::scoped_lock lock{mutex_};
+  return memory_;
+}
+
+MemoryAccount Stager::measure(const Holdings& holdings) const {
+  using overlay::Heap;
+  const Heap::Use costs = Heap::use_by(Heap::Kind::kCosts), labels = Heap::use_by(Heap::Kind::kLabels);
+  return {.limit = limit_bytes_,
+          .pages = page_bytes_for(maps_, holdings),
+          .own = allocated_bytes(),
+          .costs = costs.taken,
+          .labels = labels.taken,
+          .idle = costs.idle + labels.idle};
 }
 
 void Stager::wake() {
@@ -250,7 +295,25 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   add_first_labels(next);
   // Building layouts leaves about 10 bytes a segment of scratch memory behind.
   if (last == nullptr || last->regions() != regions) release_free_memory();
+  keep_to_budget(holdings, held_segments);
   return {};
+}
+
+// The most snapshots are alive now, so the next staging will not need what is idle. That is given up first, and then
+// the snapshots that only long calls want. The labels of the next snapshot make up for the rest.
+void Stager::keep_to_budget(const Holdings& holdings, uint64_t held_segments) {
+  const Instant now = BootClock::now();
+  if (measure(holdings).is_over()) overlay::Heap::release_all_idle_pages();
+  if (const MemoryAccount before = measure(holdings); before.is_over() && now >= next_trim_) {
+    release_free_memory();
+    const bool is_vain = allocated_bytes() + limit_bytes_ / kTrimmedInVain > before.own;
+    next_trim_ = now + (is_vain ? kPauseAfterVainTrim : kPauseAfterTrim);
+  }
+  const MemoryAccount account = measure(holdings);
+  shelf_.set_short_of_memory(account.is_over());
+  labels_.note_memory(account, held_segments, now);
+  const std::scoped_lock lock{mutex_};
+  memory_ = account;
 }
 
 // Calls take twice the CPU until they have labels, so these are made on every thread and used at once.

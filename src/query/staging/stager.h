@@ -32,6 +32,10 @@ class Stager {
   void leave_room_for(uint64_t bytes);
   // There may be something to do, such as a new map.
   void wake();
+  // What other metrics may take at most, beside the regions that it is to hold.
+  uint64_t room_for_metrics() const;
+  // As of the end of the last staging, when the most snapshots are alive.
+  MemoryAccount memory() const;
   std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
 
  private:
@@ -43,6 +47,8 @@ class Stager {
   Result<> prepare_layouts(Holdings holdings);
   Result<> stage_wanted(Holdings holdings);
   Result<> stage(SnapshotId id, const Holdings& holdings);
+  MemoryAccount measure(const Holdings& holdings) const;
+  void keep_to_budget(const Holdings& holdings, uint64_t held_segments);
   void add_first_labels(Staged& staged);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
@@ -54,6 +60,7 @@ class Stager {
   const snapshot::Feed& feed_;
   Shelf& shelf_;
   const int threads_;
+  const uint64_t limit_bytes_;
   const std::function<void()> on_progress_;
   const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
@@ -62,15 +69,19 @@ class Stager {
   std::atomic<uint64_t> segments_of_room_ = 0;
   // Only stage_wanted touches these.
   LabelKeeper labels_;
+  Instant next_trim_;
   // The next three are of this map.
   std::string kept_map_;
   IdVector<RegionId, snapshot::SealedSpeeds> speeds_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable_any wake_;
   uint64_t news_ = 1;
+  MemoryAccount memory_;
+  // Slots come and go with each forecast, and labels must not.
+  RecentPeak beyond_share_{120s};
   Holdings holdings_;
   // The target, the newest switch's snapshot, the next in service and the current one. They may repeat, or be 0.
   std::array<SnapshotId, 4> wanted_{};
