@@ -205,3 +205,11 @@ For 40 s each, the threads for batches and `Place` had nice 5 as usual, nice 12,
 | The calls double within 10 s, to 1.2% of the load | No call failed |
 | One of three query nodes stops | 53 matching calls failed. In 35 the tool had gone back to the stopped node when the others were late, which has been mended. It was not run again |
 | An upgrade from 0.10.0 at 2% of the load, with no `Place` | No call failed in the 112 s that it took. Four matching calls were degraded, and one was 62 s old; their reasons were not read |
+
+## The third question
+
+The second run's findings were worked on: memory, the map's pages, the planner, `via`, overloads and the traffic nodes. None of that can be judged at a sixth of the size, where a node holds the whole map.
+**What share of the platform's load do twelve machines of 8 cores carry now, for 30 minutes and through each of its faults, and how many machines carry all of it?**
+
+The smallest cluster for the first half is the same 18 machines. The second half needs more query and traffic machines, which are added for that step alone.
+The last two runs could not be ranked, so this one begins with a short step of a4623a82 on the same machines. It ends with a map switch, at the largest size that the disks hold.
