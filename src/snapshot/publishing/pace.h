@@ -2,6 +2,9 @@
 // See journal/snapshot-period.md.
 #pragma once
 
+#include <map>
+#include <string_view>
+
 #include "snapshot/snapshot.h"
 
 namespace kestrel::snapshot {
@@ -14,11 +17,8 @@ class Pace {
  public:
   // The period that the leader wants while all is calm.
   void aim_at(Duration calm_period, Duration period) { wanted_ = std::max<Duration>(calm_period - period, 0s); }
-  // Ends the rest, and allows no other for a while.
-  void note_trouble(Instant now) {
-    calm_from_ = now + kCalmFor;
-    rest_ = 0s;
-  }
+  // Ends the rest, and allows no other for a while. The log says why, if a rest is wanted.
+  void note_trouble(std::string_view why, Instant now);
   // Ends the rest, as there is something to publish.
   void note_news() { rest_ = 0s; }
 
@@ -33,9 +33,11 @@ class Pace {
   Duration wanted_{0};
   Duration rest_{0};
   Instant calm_from_ = Instant::max();
+  // When the log last gave each reason.
+  std::map<std::string, Instant, std::less<>> told_at_;
 };
 
-// Whether the snapshot may degrade answers, or has left work for the next.
-bool shows_trouble(const Snapshot& snapshot);
+// Why the snapshot may degrade answers, or has left work for the next. Empty if it does neither.
+std::string_view trouble_in(const Snapshot& snapshot);
 
 }  // namespace kestrel::snapshot

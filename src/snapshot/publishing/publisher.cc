@@ -144,18 +144,22 @@ void Publisher::stand_down() {
   orders_->reset();
   switcher_.release_orders();
   next_round_ = scope_.now();
-  pace_.note_trouble(scope_.now());
+  pace_.note_trouble("", scope_.now());
 }
 
 bool Publisher::is_round_due(const cluster::Mandate& mandate) {
   const Instant now = scope_.now();
   const SnapshotPtr newest = bulletin_.newest();
   pace_.aim_at(mandate.calm_period, period_);
-  if (!newest || !orders_->are_calm() || !calendar_.check_agreed() || shows_trouble(*newest)) pace_.note_trouble(now);
+  const std::string_view trouble = !newest                     ? "there has been none"
+                                   : !orders_->are_calm()      ? "a region is changing hands, or lacks an override"
+                                   : !calendar_.check_agreed() ? "the ingest nodes' clocks disagree"
+                                                               : trouble_in(*newest);
+  if (!trouble.empty()) pace_.note_trouble(trouble, now);
   if (now < next_round_) return false;
   if (pace_.rest() == 0s) return true;
   if (orders_->were_late() && now >= next_round_ + timers::seal_patience(period_ + pace_.rest()) - period_) {
-    pace_.note_trouble(now);
+    pace_.note_trouble("a seal is very late", now);
     return true;
   }
   const std::set<std::string> drained{newest->manifest.drained().begin(), newest->manifest.drained().end()};
@@ -175,7 +179,7 @@ net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
   const Instant started = scope_.now();
   const Result<> published = co_await publish(mandate, Kind::kRegular);
   next_round_ = published && !is_behind_ ? started + period_ - timers::kLeaderTick : scope_.now() + kRetryPause;
-  if (!published || is_behind_) pace_.note_trouble(scope_.now());
+  if (!published || is_behind_) pace_.note_trouble(published ? "orders are waiting" : "a round failed", scope_.now());
   extras_left_ = published ? kMostExtras : 0;
   const std::string complaint = published ? "" : published.error().message;
   if (std::exchange(last_complaint_, complaint) != complaint && !published) spdlog::info("no snapshot: {}", complaint);
