@@ -356,8 +356,9 @@ CLI::Option* add_client_options(CLI::App& app, Options& options) {
       ->needs(via);
   // Lets stock clients outlive a node, as they would behind a balancer. Off, as it hides which node failed. Turn it on
   // to fail nodes with no real balancer. See journal/platform-load.md.
-  app.add_flag("--balanced", options.clients.balanced,
-               "Stock clients avoid URLs that are not ready, and retry at any other after 80 ms")
+  app.add_flag(
+         "--balanced", options.clients.balanced,
+         "Stock clients avoid URLs that are not ready, and retry at any other after 80 ms, within HAProxy's budget")
       ->needs(via);
   // Shows where the time of a call goes. Off, as it writes a file. Turn it on to find out why calls are slow. See
   // journal/where-the-time-goes.md.

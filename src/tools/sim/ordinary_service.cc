@@ -14,6 +14,7 @@
 #include "tools/sim/http_pool.h"
 #include "tools/sim/ready_urls.h"
 #include "tools/sim/service.h"
+#include "tools/sim/try_budget.h"
 
 namespace kestrel::sim {
 namespace {
@@ -63,6 +64,8 @@ struct Tries {
   Callback<void(const Result<net::Response>&, const Tries&)> done;
   // Of the latest try.
   Client* client = nullptr;
+  // All but the last are given up after kBalancedTry.
+  bool are_short = false;
   unsigned count = 0;
   Instant sent{};
 };
@@ -162,7 +165,9 @@ class OrdinaryService final : public Service {
     };
     const bool is_bulk = client::is_bulk(request);
     const Instant deadline = thread.loop.loop().now() + (is_bulk ? options_.bulk_deadline : options_.query_deadline);
-    try_once(std::make_unique<Tries>(thread, std::move(encoded), deadline, is_bulk, std::move(finish), &client));
+    const bool are_short = ready_ && !is_bulk && budget_.begin_call(thread.loop.loop().now());
+    try_once(
+        std::make_unique<Tries>(thread, std::move(encoded), deadline, is_bulk, std::move(finish), &client, are_short));
   }
 
   // The client itself if its URL is ready. Otherwise the best of some others of the thread's.
@@ -182,7 +187,8 @@ class OrdinaryService final : public Service {
     const bool is_last = ++tries->count > retries_;
     tries->sent = BootClock::now();
     Duration timeout = tries->deadline - tries->thread.loop.loop().now();
-    if (ready_ && !is_last && !tries->is_bulk) timeout = std::min(timeout, kBalancedTry);
+    if (ready_ && !tries->is_bulk) budget_.count_try(tries->sent);
+    if (tries->are_short && !is_last) timeout = std::min(timeout, kBalancedTry);
     net::Request request = is_last ? std::move(tries->request) : tries->request;
     client.send(std::move(request), timeout,
                 [this, tries = std::move(tries)](const Result<net::Response>& response) mutable {
@@ -196,8 +202,10 @@ class OrdinaryService final : public Service {
     const bool is_late = response ? response->status == 504 : response.error().code == Code::kDeadlineExceeded;
     if (ready_ && !response) ready_->suspect(tries->client->url, response.error());
     const bool is_worth_it = is_retried(response) || (ready_ && is_late);
-    if (!is_worth_it || tries->count > retries_ || loop.now() + kRetryPause >= tries->deadline)
+    if (!is_worth_it || tries->count > retries_ || loop.now() + kRetryPause >= tries->deadline) {
+      if (tries->are_short) budget_.end_short_call();
       return tries->done(response, *tries);
+    }
     if (ready_) tries->client = &thread.clients[thread.random.below(thread.clients.size())];
     loop.after(ready_ ? 0ms : kRetryPause, [this, tries = std::move(tries)]() mutable { try_once(std::move(tries)); });
   }
@@ -228,6 +236,7 @@ class OrdinaryService final : public Service {
   std::unique_ptr<net::asio::ssl::context> tls_;
   Meter* meter_ = nullptr;
   std::optional<ReadyUrls> ready_;
+  TryBudget budget_;
   std::deque<Thread> threads_;
 };
 

@@ -49,7 +49,7 @@ struct OrdinaryClients {
   // How often a call that is refused or unavailable is sent again, each time after 10 ms and within its deadline.
   unsigned retries = 0;
   // Calls go as through a balancer that costs nothing: only to URLs that are ready, and each retry at once to any of
-  // them. A small call's try is given up after 80 ms, unless it is the last.
+  // them. A small call's try is given up after 80 ms, unless it is the last or the TryBudget is spent.
   bool balanced = false;
 };
 
