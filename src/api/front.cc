@@ -330,6 +330,7 @@ template <typename In, typename Out>
 void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                     const query::Context& context, query::Done<Out> done) {
   PerLoop& own = per_loop_.at(&exchange.loop());
+  if (queries_ != nullptr) queries_->note_hop();
   const client::Urgency urgency = client::urgency_of(request);
   client::Destination replicas = context.home.replicas();
   client::Effort effort = urgency == client::Urgency::kBulk ? client::Effort::bulk(context.deadline)

@@ -235,6 +235,7 @@ void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& re
   const Instant now = BootClock::now();
   const MapKey served = key_of_map(view.layout().map());
   const IdVector<RegionId, double>& loads = meter_.sample(served, view.region_count(), now);
+  report.set_hops_per_second(static_cast<float>(meter_.hops_per_second()));
   for (const std::string& map_id : view.placed_maps()) {
     const MapKey map = key_of_map(map_id);
     for (const RegionId region : ready_regions(map_id)) {

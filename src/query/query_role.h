@@ -64,6 +64,7 @@ class QueryRole {
   }
 
   Context context_of(const net::Exchange& exchange, Urgency urgency) const;
+  void note_hop() { meter_.add_hop(); }
 
   // The one step of admission, for a call that has been read but not decoded. Calls `work(Result<Instant>)` on its
   // loop, with the present time or with the reason why the call is refused. See CallQueue. Here and below, the work

@@ -64,6 +64,7 @@ class SimulatedCluster::Program {
     const Instant now = cluster_.world.now();
     report.set_warning(conditions_.warning);
     if (!conditions_.matcher_stuck) conditions_.matched_at = now;
+    report.set_hops_per_second(static_cast<float>(conditions_.hops_per_second));
     report.set_problem(conditions_.problem);
     report.set_stopping(conditions_.stopping);
     if (directory.self().role() == pb::INGEST) play_publisher(report);
@@ -202,15 +203,16 @@ void SimulatedCluster::send_calls() {
   }
   for (size_t i = 1; i < lots.size(); ++i) std::swap(lots[i], lots[random.below(i + 1)]);
 
-  for (auto& [name, own] : conditions) own.load.clear();
-  std::vector<TeamId> homes;
+  for (auto& [name, own] : conditions) own.load.clear(), own.hops_per_second = 0;
+  std::vector<const pb::Node*> homes;
   for (const pb::Node& node : view().nodes()) {
-    if (node.role() == pb::QUERY) homes.push_back(node.team());
+    if (node.role() == pb::QUERY) homes.push_back(&node);
   }
   size_t turn = 0;
   std::vector<double> loads(view().nodes().size());
   for (const RegionId region : lots) {
-    const TeamId home = homes[turn++ % homes.size()];
+    const pb::Node& called = *homes[turn++ % homes.size()];
+    const TeamId home = called.team();
     std::vector<NodeIndex> replicas;
     std::ranges::copy_if(view().replicas(region), std::back_inserter(replicas),
                          [&](NodeIndex index) { return view().node(index).team() == home; });
@@ -218,7 +220,12 @@ void SimulatedCluster::send_calls() {
     std::swap(replicas.front(), replicas[random.below(replicas.size())]);
     const NodeIndex one = replicas.front();
     const NodeIndex other = replicas.size() == 1 ? one : replicas[1 + random.below(replicas.size() - 1)];
-    const NodeIndex chosen = loads[one] <= loads[other] ? one : other;
+    NodeIndex chosen = loads[one] <= loads[other] ? one : other;
+    if (spread_call > 0s) {
+      const auto own = std::ranges::find(replicas, &called, [&](NodeIndex index) { return &view().node(index); });
+      if (own != replicas.end()) chosen = *own;
+      if (own == replicas.end()) conditions[called.name()].hops_per_second += lot / to_seconds(spread_call);
+    }
     loads[chosen] += lot;
     conditions[view().node(chosen).name()].load[region] += lot;
   }

@@ -53,6 +53,7 @@ struct Conditions {
   Duration behind{};
   std::map<RegionId, Duration> behind_in;
   std::map<RegionId, double> load;
+  double hops_per_second = 0;
   // The load of an owner. That of calls is made anew at each step.
   std::map<RegionId, double> matching;
   enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
@@ -74,6 +75,9 @@ class SimulatedCluster {
 
   // Query nodes are on average `busyness` busy, with `hot_share` of that in one region and the rest by size.
   void offer_load(double busyness, double hot_share = 0, RegionId hot = RegionId{0});
+
+  // The threads that each region keeps busy.
+  void offer_loads(std::vector<double> loads) { demand_ = std::move(loads); }
 
   // The client's.
   const ClusterView& view() const { return *client_view_; }
@@ -98,6 +102,8 @@ class SimulatedCluster {
 
   simulation::World world;
   std::map<std::string, Conditions> conditions;
+  // If set, callers spread their calls evenly over the nodes, and each call is this much work.
+  Duration spread_call{};
   // What a segment takes on its owner.
   uint64_t bytes_per_segment = 100;
   // No snapshot is committed after the first time. Up to the second, a leader says that it rests.

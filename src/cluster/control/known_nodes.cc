@@ -13,6 +13,7 @@ std::pair<uint32_t, uint32_t> key_of(const pb::RegionReport& report) { return {r
 
 // Makes the regions' reports fit to be searched and averaged.
 void tidy_regions(pb::Report& report, MapKey usual_map) {
+  if (!std::isfinite(report.hops_per_second()) || report.hops_per_second() < 0) report.clear_hops_per_second();
   auto& regions = *report.mutable_regions();
   for (pb::RegionReport& region : regions) {
     if (region.map() == 0) region.set_map(usual_map.value);

@@ -1,16 +1,9 @@
 #include "cluster/control/replica_planner.h"
 
 #include "cluster/control/copies/coverage.h"
-#include "cluster/control/copies/demand.h"
 #include "cluster/control/copies/sizes.h"
 
 namespace kestrel::cluster {
-namespace {
-
-// A team's busiest member then gets help.
-constexpr Duration kUnevenFor = 500ms;
-
-}  // namespace
 
 ReplicaPlanner::ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments) {
   for (const uint32_t segments : region_segments) {
@@ -38,19 +31,15 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
 }
 
 void ReplicaPlanner::place(Ledger& ledger, const Teams& teams) {
-  const Instant now = ledger.now();
-  std::map<TeamId, Instant> before = std::exchange(uneven_since_, {});
+  std::erase_if(further_, [&](const auto& entry) { return !teams.all().contains(entry.first); });
   for (const auto& [id, members] : teams.all()) {
     ledger.turn_to(members);
+    const bool is_dealt = deal_runs(ledger);
     cover(ledger);
-    if (ledger.team().size() < 2) continue;
+    if (is_dealt || ledger.team().size() < 2) continue;
     cancel_needless_loads(ledger);
     even_out_sizes(ledger);
-    drop_cooled_copies(ledger);
-    drop_unpaid_copies(ledger);
-    if (!is_uneven(ledger)) continue;
-    const Instant since = before.try_emplace(id, now).first->second;
-    if (now - since < kUnevenFor || !share_load(ledger)) uneven_since_[id] = since;
+    further_[id].step(ledger);
   }
   if (!teams.is_cut_off()) add_spare_copies(ledger);
 }

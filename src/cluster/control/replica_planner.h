@@ -3,14 +3,14 @@
 #include <span>
 #include <vector>
 
+#include "cluster/control/copies/further_copies.h"
 #include "cluster/control/copies/repacking.h"
 
 namespace kestrel::cluster {
 
-// Decides which query nodes hold each region. A region goes to one member of every team, to further members where that
-// one is too busy, and to at least three nodes in all. An extra copy stays until its memory is needed, or its calls
-// have long been few. The planner does no I/O. It needs no state from an earlier leader, because a node that it sees
-// for the first time keeps the regions that it reports. The rules are in copies/.
+// Decides which query nodes hold each region. A region goes to one member of every team, to further members where its
+// calls repay that, and to at least three nodes in all. The planner does no I/O. It needs no state from an earlier
+// leader, because a node that it sees for the first time keeps the regions that it reports. The rules are in copies/.
 class ReplicaPlanner {
  public:
   ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments);
@@ -26,7 +26,7 @@ class ReplicaPlanner {
 
   IdVector<RegionId, ReplicaSet> regions_;
   bool has_planned_ = false;
-  std::map<TeamId, Instant> uneven_since_;
+  std::map<TeamId, FurtherCopies> further_;
   Repacking repacking_;
 };
 

@@ -37,11 +37,10 @@ struct Holder {
   // It was given the region because too few had it, and not because of their load.
   bool fills_gap = false;
   UsualLoad usual_load;
-  // The most of its team's load that the region has been meanwhile, and since when it has been far less.
-  double peak_share = 0;
-  std::optional<Instant> cool_since;
-  // Since when the region's calls have been too few for the copies that this holder's team has.
+  // Since when it has been a further copy that does not repay its staging, and the region's share of its team's load
+  // until then.
   std::optional<Instant> unpaid_since;
+  double paid_share = 0;
 };
 
 // Zones or machines: the things that a region's replicas are spread over, as each fails as a whole.

@@ -17,6 +17,11 @@ class LoadMeter {
     if (region.value < spent_ns_.size()) spent_ns_[region.value].fetch_add(spent.count(), std::memory_order_relaxed);
   }
 
+  // From any thread, for a call that is passed on.
+  void add_hop() { hops_.fetch_add(1, std::memory_order_relaxed); }
+  // As of the last sample.
+  double hops_per_second() const { return hops_per_second_; }
+
   // Each region's load over about the last second. Under another map than the last, it starts again. For one thread.
   const IdVector<RegionId, double>& sample(MapKey map, size_t regions, Instant now) {
     if (std::exchange(map_, map) != map || regions != loads_.size()) {
@@ -26,6 +31,7 @@ class LoadMeter {
     const double seconds = to_seconds(now - sampled_);
     if (seconds < 0.1) return loads_;
     sampled_ = now;
+    hops_per_second_ += (hops_.exchange(0) / seconds - hops_per_second_) * std::min(1.0, 1.5 * seconds);
     for (const RegionId region : loads_.ids()) {
       const double recent = to_seconds(Duration{spent_ns_.at(region.value).exchange(0)}) / seconds;
       loads_[region] += (recent - loads_[region]) * std::min(1.0, 1.5 * seconds);
@@ -35,6 +41,8 @@ class LoadMeter {
 
  private:
   std::vector<std::atomic<int64_t>> spent_ns_ = std::vector<std::atomic<int64_t>>(store::Entry::kMaxRegions);
+  std::atomic<uint32_t> hops_ = 0;
+  double hops_per_second_ = 0;
   MapKey map_;
   IdVector<RegionId, double> loads_;
   Instant sampled_;

@@ -9,7 +9,7 @@ bool stays_spread(const Member* without, const ReplicaSet& set, const Domains& d
 }
 
 Ledger::Ledger(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant now)
-    : now_(now), stock_(nodes.empty() ? 0 : nodes.back()->index + 1), team_copies_(regions.size()) {
+    : regions_(regions), now_(now), stock_(nodes.empty() ? 0 : nodes.back()->index + 1), team_copies_(regions.size()) {
   for (const Member* member : nodes) {
     stock_[member->index].holds.resize(regions.size(), Hold::kNone);
     if (!member->node.draining()) takers_.push_back(member);
@@ -72,22 +72,6 @@ double Ledger::mean_load(const Team& team) const {
   return sum / static_cast<double>(team.size());
 }
 
-double Ledger::team_busy() const {
-  double total = 0;
-  for (const Member* member : team_) total += stock(member).busy;
-  return total;
-}
-
-double Ledger::load_in(const ReplicaSet& set) const {
-  double load = 0;
-  for (const Member* member : team_) load += set.usual_load_on(*member);
-  return load;
-}
-
-double Ledger::load_with(const Member* holder, const ReplicaSet& set) const {
-  return team_copies(set) < 2 ? set.usual_load_on(*holder) : load_in(set);
-}
-
 bool Ledger::may_take(const Member* member, const ReplicaSet& set) const {
   return stock(member).holds[set.region] == Hold::kNone && set.report_by(*member) == nullptr;
 }
@@ -100,10 +84,6 @@ bool Ledger::has_fair_room(const Member* member, const ReplicaSet& set) const {
   return may_take(member, set) && stock(member).held + set.segments <= fair_limit(member);
 }
 
-double Ledger::limit_for(const Member* member, const ReplicaSet& wanted) const {
-  return team_copies(wanted) == 0 ? most_segments(*member) : stock(member).limit;
-}
-
 bool Ledger::adds_zone(const Member* member, const ReplicaSet& set) const {
   if (zones_.enough < 2) return false;
   const std::set<std::string_view> used = set.spread_over(zones_);
@@ -112,6 +92,12 @@ bool Ledger::adds_zone(const Member* member, const ReplicaSet& set) const {
 
 bool Ledger::is_surplus(const Member* member, const ReplicaSet& set) const {
   return set.counted() > least_replicas() && stays_spread(member, set, zones_) && stays_spread(member, set, machines_);
+}
+
+bool Ledger::may_replace(const Member* member, const Member* heir, const ReplicaSet& set) const {
+  return std::ranges::all_of(std::array{&zones_, &machines_}, [&](const Domains* domains) {
+    return stays_spread(member, set, *domains) || !set.spread_over(*domains, member).contains(domains->of(heir));
+  });
 }
 
 const Member* Ledger::emptiest(const Team& candidates, const ReplicaSet& set) const {

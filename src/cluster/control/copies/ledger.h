@@ -8,10 +8,6 @@ using Team = Teams::Team;
 
 // The share of the nodes' threads that is busy in a lull.
 constexpr double kLull = 0.1;
-// A region needs one more copy if each carries more than the first share of a member's fair load, and can spare one if
-// the rest would each carry less than the second.
-constexpr double kCopyOverloaded = 1.05;
-constexpr double kCopyAtEase = 0.9;
 
 // Whether the region would be in as many of the domains without this member's copy.
 bool stays_spread(const Member* without, const ReplicaSet& set, const Domains& domains);
@@ -39,6 +35,8 @@ class Ledger {
   Ledger(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant now);
 
   Instant now() const { return now_; }
+  const IdVector<RegionId, ReplicaSet>& regions() const { return regions_; }
+  ReplicaSet& region(RegionId id) { return regions_[id]; }
   const std::vector<ReplicaSet*>& largest_first() const { return largest_first_; }
   // The nodes that are not draining.
   const Team& takers() const { return takers_; }
@@ -60,6 +58,8 @@ class Ledger {
   bool adds_zone(const Member* member, const ReplicaSet& set) const;
   // Whether the cluster would have enough copies of the region without this member's.
   bool is_surplus(const Member* member, const ReplicaSet& set) const;
+  // Whether the region would be in as many zones and machines if the heir had it in place of the member.
+  bool may_replace(const Member* member, const Member* heir, const ReplicaSet& set) const;
   // Null if none has room for the region.
   const Member* emptiest(const Team& candidates, const ReplicaSet& set) const;
 
@@ -72,13 +72,6 @@ class Ledger {
   void turn_to(const Team& team);
   const Team& team() const { return team_; }
   size_t team_copies(const ReplicaSet& set) const { return team_copies_[set.region]; }
-  // These three are in threads. The last is given a member that holds the region, and mostly looks at no others.
-  double team_busy() const;
-  double load_in(const ReplicaSet& set) const;
-  double load_with(const Member* holder, const ReplicaSet& set) const;
-  // Whether its limit leaves it room for labels.
-  bool is_roomy(const Member* member) const { return stock(member).limit <= roomy_segments(*member); }
-  double limit_for(const Member* member, const ReplicaSet& wanted) const;
   double fair_limit(const Member* member) const { return std::min(stock(member).limit, fair_segments(*member)); }
   bool has_fair_room(const Member* member, const ReplicaSet& set) const;
 
@@ -87,6 +80,7 @@ class Ledger {
   void set_limits();
   bool has_room(const Member* member, const ReplicaSet& set) const;
 
+  IdVector<RegionId, ReplicaSet>& regions_;
   Instant now_;
   std::vector<Stock> stock_;  // By the nodes' indexes.
   IdVector<RegionId, size_t> team_copies_;

@@ -1,12 +1,11 @@
-// What a full member gives up for another region.
+// What a full member gives up for a region that its team lacks.
 #pragma once
 
 #include "cluster/control/copies/ledger.h"
 
 namespace kestrel::cluster {
 
-// The member's regions. Those that teammates have too go first, by what each of those would carry at the region's
-// peak.
+// The member's regions. Copies that do not pay go first, and then the quietest.
 std::vector<ReplicaSet*> least_needed_first(const Ledger& ledger, const Member* member);
 
 // If the region does not fit, the member first drops copies that its team can do without, and then hands regions to

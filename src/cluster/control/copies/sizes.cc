@@ -16,19 +16,51 @@ void shed(Ledger& ledger, const Member* member, ReplicaSet& set) {
   if (ledger.is_surplus(member, set)) ledger.release(set, member);
 }
 
-// From the fullest member, if that leaves the two more even.
+int neighbours_on(const Ledger& ledger, const Member* member, const ReplicaSet& set) {
+  const auto keeps = [&](RegionId id) {
+    return ledger.regions().ids().contains(id) && ledger.keeps(member, ledger.regions()[id]);
+  };
+  return (set.region.value > 0 && keeps(RegionId{set.region.value - 1})) + keeps(RegionId{set.region.value + 1});
+}
+
+// From the fullest member, if that leaves the two more even. It takes the region that leaves their runs longest.
 bool take_over_one(Ledger& ledger, const Member* taker) {
   const Member* fullest =
       *std::ranges::max_element(ledger.team(), {}, [&](const Member* one) { return ledger.stock(one).kept; });
-  for (ReplicaSet* set : ledger.stock(fullest).sets) {
-    if (!ledger.keeps(fullest, *set) || ledger.team_copies(*set) > 1 || !ledger.has_fair_room(taker, *set) ||
-        ledger.stock(taker).kept + set->segments >= ledger.stock(fullest).kept)
-      continue;
-    ledger.give(*set, taker).fills_gap = !set->find(fullest)->loaded_at;
-    if (ledger.is_surplus(fullest, *set)) ledger.release(*set, fullest);
-    return true;
+  std::vector<ReplicaSet*> sets = ledger.stock(fullest).sets;
+  std::erase_if(sets, [&](const ReplicaSet* set) {
+    return !ledger.keeps(fullest, *set) || ledger.team_copies(*set) > 1 || !ledger.has_fair_room(taker, *set) ||
+           ledger.stock(taker).kept + set->segments >= ledger.stock(fullest).kept;
+  });
+  if (sets.empty()) return false;
+  ReplicaSet& set = *std::ranges::max(sets, {}, [&](const ReplicaSet* one) {
+    return neighbours_on(ledger, taker, *one) - neighbours_on(ledger, fullest, *one);
+  });
+  ledger.give(set, taker).fills_gap = !set.find(fullest)->loaded_at;
+  if (ledger.is_surplus(fullest, set)) ledger.release(set, fullest);
+  return true;
+}
+
+// Each region's member, if all have runs of ids by their room. Empty if those would not fit.
+std::vector<const Member*> runs_of(const Ledger& ledger) {
+  double rooms = 0, segments = 0;
+  for (const Member* member : ledger.team()) rooms += ledger.fair_limit(member);
+  for (const ReplicaSet& set : ledger.regions()) segments += set.segments;
+  std::vector<const Member*> homes;
+  Team team = ledger.team();
+  std::ranges::sort(team, {}, [](const Member* one) -> const std::string& { return one->node.name(); });
+  auto member = team.begin();
+  double dealt = 0, own = 0, end = segments * ledger.fair_limit(*member) / rooms;
+  for (const ReplicaSet& set : ledger.regions()) {
+    if (own > 0 && dealt + set.segments / 2 > end && member + 1 != team.end()) {
+      end += segments * ledger.fair_limit(*++member) / rooms;
+      own = 0;
+    }
+    dealt += set.segments;
+    if ((own += set.segments) > ledger.fair_limit(*member)) return {};
+    homes.push_back(*member);
   }
-  return false;
+  return member + 1 == team.end() ? homes : std::vector<const Member*>{};
 }
 
 void take_second_copy(Ledger& ledger, const Member* taker) {
@@ -39,6 +71,24 @@ void take_second_copy(Ledger& ledger, const Member* taker) {
 }
 
 }  // namespace
+
+bool deal_runs(Ledger& ledger) {
+  const auto has_loaded = [&](const Member* one) { return ledger.stock(one).has_loaded; };
+  if (ledger.team().size() < 2 || std::ranges::any_of(ledger.team(), has_loaded)) return false;
+  const std::vector<const Member*> homes = runs_of(ledger);
+  for (size_t id = 0; id < homes.size(); ++id) {
+    ReplicaSet& set = ledger.region(RegionId{id});
+    Team others = ledger.team();
+    std::erase_if(others, [&](const Member* one) { return one == homes[id] || !ledger.keeps(one, set); });
+    const auto may_leave = [&](const Member* one) { return ledger.may_replace(one, homes[id], set); };
+    if (ledger.has_fair_room(homes[id], set) && std::ranges::all_of(others, may_leave))
+      ledger.give(set, homes[id]).fills_gap = true;
+    for (const Member* other : others) {
+      if (ledger.keeps(homes[id], set) && ledger.is_surplus(other, set)) ledger.release(set, other);
+    }
+  }
+  return !homes.empty();
+}
 
 void even_out_sizes(Ledger& ledger) {
   for (const Member* member : ledger.team()) {
