@@ -31,6 +31,8 @@ class TeamCost {
  private:
   std::vector<double> threads_;
   std::vector<double> loads_;
+  // Of a region's calls, those that land on one holder and so cannot be moved to another.
+  double own_share_;
   std::vector<double> hops_saved_;
   double easy_ = 0;
 };
