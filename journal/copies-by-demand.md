@@ -1,5 +1,7 @@
 # Copies by demand
 
+Its rules for further copies within a team have since been [replaced](plans-that-rest.md).
+
 ## The problem
 
 Query nodes formed [as many teams as they had room for](teams.md), and every team stages the whole map. So staging grew with the
