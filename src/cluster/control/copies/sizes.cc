@@ -57,7 +57,8 @@ std::vector<const Member*> runs_of(const Ledger& ledger) {
       own = 0;
     }
     dealt += set.segments;
-    if ((own += set.segments) > ledger.fair_limit(*member)) return {};
+    own += set.segments;
+    if (own > ledger.fair_limit(*member)) return {};
     homes.push_back(*member);
   }
   return member + 1 == team.end() ? homes : std::vector<const Member*>{};
