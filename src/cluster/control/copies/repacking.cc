@@ -18,9 +18,8 @@ Homes pack(const Ledger& ledger, size_t staying) {
   std::map<const Member*, double> room;
   for (const Member* taker : ledger.takers()) room[taker] = most_segments(*taker);
   const auto place = [&](size_t i, const Team& among) {
-    const auto best = std::ranges::max_element(among, {}, [&](const Member* one) {
-      return std::pair{room[one], ledger.keeps(one, *sets[i])};
-    });
+    const auto best = std::ranges::max_element(
+        among, {}, [&](const Member* one) { return std::pair{room[one], ledger.keeps(one, *sets[i])}; });
     if (best == among.end() || room[*best] < sets[i]->segments) return false;
     homes[i] = *best;
     room[*best] -= sets[i]->segments;
