@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/random.h"
 #include "support/maps.h"
 #include "support/town.h"
@@ -60,6 +62,19 @@ TEST_F(DijkstraTest, GivesTheShortestAndTheLongestOfEquallyFastPaths) {
     EXPECT_EQ(lengths.least_cm, length_cm({"AB", "BE", "ED"}));
     EXPECT_EQ(lengths.most_cm, length_cm({"AB", "BC", "CF", "FE", "ED"}));
   }
+}
+
+TEST(Dijkstra, DoesNotSearchTheWholeMapForAnEndThatIsCutOff) {
+  const map::Map map = test::make_map(test::grid_network(200, 200), {});
+  const SegmentId closed{map.segments().size() / 2};
+  std::set<SegmentId> seen;
+  const Weights weights = [&](SegmentId id) {
+    seen.insert(id);
+    return map.weight(id, id == closed ? map::Speed::closed() : map::Speed::from_kmh(36));
+  };
+  const Arrivals arrivals{map};
+  EXPECT_EQ(Dijkstra{arrivals}.time_ms(weights, {{SegmentId{0}}}, {{closed, 1}}), kNoAnswer);
+  EXPECT_LT(seen.size(), map.segments().size() / 2);
 }
 
 TEST(Dijkstra, SearchesBackwardsAndToManyAsItDoesPairByPair) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "base/scope_exit.h"
@@ -62,6 +64,12 @@ class Dijkstra::Goal {
     uint64_t best = direct_ms_;
     for (const auto& [segment, remainder_ms] : remainders_) best = std::min(best, labels[segment] + remainder_ms);
     return best;
+  }
+
+  std::vector<SegmentId> segments() const {
+    std::vector<SegmentId> all;
+    for (const auto& [segment, remainder_ms] : remainders_) all.push_back(segment);
+    return all;
   }
 
   // Whether no label of `time_ms` or more can improve it.
@@ -220,6 +228,21 @@ void Dijkstra::walk_back(const Weights& weights, const Positions& source, Path& 
   }
 }
 
+bool Dijkstra::is_cut_off(const Weights& weights, Direction direction, const Positions& start, const Goal& goal) const {
+  constexpr size_t kMostSegments = 20'000;
+  const Direction back = direction == Direction::kForward ? Direction::kBackward : Direction::kForward;
+  std::vector<SegmentId> waiting = goal.segments();
+  std::set<SegmentId> joined;
+  while (!waiting.empty() && joined.size() < kMostSegments) {
+    const SegmentId id = waiting.back();
+    waiting.pop_back();
+    for_each_next(weights, id, back, [&](SegmentId next, uint32_t) {
+      if (joined.insert(next).second) waiting.push_back(next);
+    });
+  }
+  return waiting.empty() && std::ranges::none_of(start, [&](map::Position at) { return joined.contains(at.segment); });
+}
+
 void Dijkstra::label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals) {
   if (weights.barriers().has_approaches()) time_ms_.resize(size_t{2} * map_.segments().size(), kNever);
   for (const map::Position place : start) {
@@ -227,6 +250,9 @@ void Dijkstra::label(const Weights& weights, Direction direction, const Position
     go_on_from(weights, place.segment, is_source ? after_ms(weights, place) : before_ms(weights, place), direction);
   }
 
+  // An end that cannot be reached would have the whole map searched.
+  constexpr size_t kStepsBeforeDoubt = 50'000;
+  size_t steps = 0;
   for (auto unsettled = goals.begin(); unsettled != goals.end() && !queue_.empty();) {
     std::ranges::pop_heap(queue_, std::greater{});
     const auto time_ms = static_cast<uint32_t>(queue_.back() >> 32);
@@ -234,7 +260,10 @@ void Dijkstra::label(const Weights& weights, Direction direction, const Position
     queue_.pop_back();
     if (time_ms > time_ms_[id]) continue;
     go_on_from(weights, id, uint64_t{time_ms} + weights(id).ms(), direction);
+    const bool is_hopeless = ++steps == kStepsBeforeDoubt && is_cut_off(weights, direction, start, *unsettled);
+    const auto before = std::exchange(unsettled, unsettled + (is_hopeless ? 1 : 0));
     while (unsettled != goals.end() && unsettled->is_settled(time_ms_, time_ms)) ++unsettled;
+    if (unsettled != before) steps = 0;
   }
 }
 

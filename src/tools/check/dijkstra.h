@@ -114,6 +114,8 @@ class Dijkstra {
                   uint64_t time_ms) const;
   // Leaves the labels in place.
   void label(const Weights& weights, Direction direction, const Positions& start, std::span<const Goal> goals);
+  // Whether a short search from the end shows that no turns join it to the start.
+  bool is_cut_off(const Weights& weights, Direction direction, const Positions& start, const Goal& goal) const;
   void walk_back(const Weights& weights, const Positions& source, Path& path) const;
   // Visits each segment that ends where this one starts.
   void for_each_before(SegmentId id, const auto& visit) const;
