@@ -144,6 +144,10 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   return matrix;
 }
 
+std::optional<ChosenStop> Search::best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops) {
+  return scratch_->thin.near().best_stop(costs, source, stops);
+}
+
 void Search::expect(const Costs& costs, std::span<const ComingTrip> trips) {
   scratch_->arena.clear();
   expect_at_hubs(costs, trips, scratch_->arena);

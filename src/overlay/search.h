@@ -148,6 +148,13 @@ struct TimedEnd {
   uint32_t head_start_ms = 0;
 };
 
+// One of several ways to pass a place, and the way to it.
+struct ChosenStop {
+  uint32_t index = 0;
+  uint32_t time_ms = 0;
+  uint64_t length_cm = 0;
+};
+
 // The times between some ends and all of one region.
 struct Spread {
   RegionId region;
@@ -167,6 +174,11 @@ class Search {
 
   // Picks the method that suits the matrix's shape. Lengths cost several times as much as times alone.
   Matrix matrix(const Costs& costs, std::span<const End> sources, std::span<const End> targets, bool with_lengths);
+
+  // The stop by which a source is soonest at its goal, given each one's time onwards, which may be kNoPath. In a tie it
+  // is the one that is reached first, and then the first in the list. It is quick, but may not answer, as for stops
+  // that are far. If it does, the path stays in the source's region.
+  std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
 
   // Starts loading what these trips' searches will read, so that their cache misses overlap. It changes no answer.
   void expect(const Costs& costs, std::span<const ComingTrip> trips);

@@ -12,6 +12,7 @@
 #include "overlay/cells/cell_tree.h"
 #include "overlay/labels.h"
 #include "overlay/labels/fan_lengths.h"
+#include "overlay/labels/near_search.h"
 #include "overlay/search.h"
 #include "support/maps.h"
 
@@ -74,6 +75,8 @@ class Trial {
 
     const Costs labelled = with_labels(all_);
     check_matching_calls(labelled);
+    check_near_searches(labelled);
+    check_best_stops(labelled);
     check_matrices(labelled);
     check_matrices(with_labels(some));
     // The second time, lines come from those that were kept.
@@ -82,6 +85,8 @@ class Trial {
 
   size_t lines_by_labels() const { return lines_by_labels_; }
   size_t lengths_by_labels() const { return lengths_by_labels_; }
+  size_t near_lengths() const { return near_lengths_; }
+  size_t best_stops() const { return best_stops_; }
 
  private:
   const std::optional<Route>& route(size_t source, size_t target) const {
@@ -192,6 +197,51 @@ class Trial {
         lengths_by_labels_ += has_lengths(*fan.labels) ? 1 : 0;
         ASSERT_EQ(matrix.lengths_cm[i], route(i, j).value().length_cm) << "source " << i << ", target " << j;
       }
+    }
+  }
+
+  // By itself too, and for two sources at a time, since it declines those in many blocks.
+  void check_near_searches(const Costs& costs) {
+    Arena arena;
+    const auto room = std::make_unique<GateRoom>();
+    NearSearch near{*room, arena};
+    for (size_t pair = 0; pair + targets_.size() < routes_.size(); ++pair) {
+      const size_t i = pair / targets_.size(), j = pair % targets_.size();
+      std::array<uint32_t, 2> times{};
+      std::array<uint64_t, 2> lengths_cm{};
+      if (!near.run(costs, std::array{End{sources_[i]}, End{sources_[i + 1]}}, {targets_[j]}, times, lengths_cm))
+        continue;
+      for (size_t k = 0; k < times.size(); ++k) {
+        if (times[k] == kNoPath) continue;
+        ASSERT_EQ(times[k], route(i + k, j).value().time_ms) << "pair " << pair;
+        if (lengths_cm[k] == PathTree::kUntold) continue;
+        ++near_lengths_;
+        ASSERT_EQ(lengths_cm[k], route(i + k, j).value().length_cm) << "pair " << pair;
+      }
+    }
+  }
+
+  // The stops' times onwards often make up for their distances exactly, so that they tie.
+  void check_best_stops(const Costs& costs) {
+    for (size_t pair = 0; pair < routes_.size(); ++pair) {
+      const size_t source = pair / targets_.size();
+      std::vector<TimedEnd> stops;
+      std::optional<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t>> best;
+      for (uint32_t stop = 0; stop < 3; ++stop) {
+        const size_t target = random_.chance(0.5) ? pair % targets_.size() : random_.below(targets_.size());
+        const Route leg = route(source, target).value_or(Route{kNoPath});
+        const uint32_t onwards_ms = random_.chance(0.1)   ? kNoPath
+                                    : random_.chance(0.5) ? 200'000 - std::min(leg.time_ms, 200'000U)
+                                                          : random_.below(200'000);
+        stops.push_back({{targets_[target]}, onwards_ms});
+        const std::tuple own{uint64_t{leg.time_ms} + onwards_ms, leg.time_ms, stop, leg.length_cm};
+        if (leg.time_ms != kNoPath && onwards_ms != kNoPath && (!best || own < *best)) best = own;
+      }
+      const std::optional<ChosenStop> found = search_.best_stop(costs, {sources_[source]}, stops);
+      if (!found) continue;
+      ++best_stops_;
+      const uint64_t whole_ms = uint64_t{found->time_ms} + stops[found->index].head_start_ms;
+      ASSERT_EQ(std::tuple(whole_ms, found->time_ms, found->index, found->length_cm), best) << "pair " << pair;
     }
   }
 
@@ -312,6 +362,8 @@ class Trial {
   std::deque<Label> labels_;
   size_t lines_by_labels_ = 0;
   size_t lengths_by_labels_ = 0;
+  size_t near_lengths_ = 0;
+  size_t best_stops_ = 0;
 };
 
 class EveryWidth : public testing::TestWithParam<int64_t> {
@@ -330,15 +382,19 @@ class EveryWidth : public testing::TestWithParam<int64_t> {
 };
 
 TEST_P(EveryWidth, NastyMaps) {
-  size_t lines_by_labels = 0, lengths_by_labels = 0;
+  size_t lines_by_labels = 0, lengths_by_labels = 0, near_lengths = 0, best_stops = 0;
   for_each_seed(200, [&](uint64_t seed) {
     Trial trial{test::random_map(seed), seed, 14};
     trial.run();
     lines_by_labels += trial.lines_by_labels();
     lengths_by_labels += trial.lengths_by_labels();
+    near_lengths += trial.near_lengths();
+    best_stops += trial.best_stops();
   });
   EXPECT_GT(lines_by_labels, 1000);
   EXPECT_GT(lengths_by_labels, 2000);
+  EXPECT_GT(near_lengths, 2000);
+  EXPECT_GT(best_stops, 1000);
 }
 
 TEST_P(EveryWidth, NastyMapsWhoseTurnsAreOutOfOrder) {

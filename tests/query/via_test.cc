@@ -53,6 +53,46 @@ TEST(Via, ARowEqualsTheRoutesThroughItsPointsWhateverIsClosed) {
   EXPECT_GT(compared, 200);
 }
 
+// One drop-off and one pickup take the short cut of Search::best_stop. With the pickup named twice they do not.
+TEST(Via, ARowIsTheSameForOnePickupAsAmongSeveral) {
+  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (Random{seed, map.original_of(id).value}.chance(0.03 * (seed % 3))) closed.push_back(id);
+    }
+    Closures closures{map, closed};
+    closures.add_labels();
+    const auto any_point = [&] {
+      const auto offset = static_cast<uint16_t>(random.chance(0.4) ? 0 : random.below(65536));
+      return point_on(map, {SegmentId{random.below(map.segments().size())}, offset}, random.chance(0.3));
+    };
+    v1::MatrixRequest request;
+    request.set_with_distances(seed % 4 != 0);
+    for (int row = 0; row < 30; ++row) {
+      v1::Point& source = *request.add_sources() = any_point();
+      if (row % 5 != 0) *source.add_via() = any_point();
+    }
+    *request.add_targets() = any_point();
+    const v1::MatrixResponse one = closures.matrix(request);
+    *request.add_targets() = request.targets(0);
+    const v1::MatrixResponse two = closures.matrix(request);
+    for (int row = 0; row < one.durations_ms_size(); ++row) ASSERT_EQ(one.durations_ms(row), two.durations_ms(2 * row));
+    for (int row = 0; row < one.distances_m_size(); ++row) ASSERT_EQ(one.distances_m(row), two.distances_m(2 * row));
+    const auto of_via = [](const v1::MatrixResponse& reply) {
+      std::string text;
+      for (const v1::Moved& point : reply.moved()) text += point.has_via() ? point.DebugString() : "";
+      for (const v1::OffRoad& point : reply.off_road()) text += point.has_via() ? point.DebugString() : "";
+      for (const v1::Unplaced& point : reply.unreachable()) text += point.side() == "source" ? point.DebugString() : "";
+      return text;
+    };
+    ASSERT_EQ(of_via(one), of_via(two));
+  }
+}
+
 // Every road takes 10 s.
 class FinishingDriver : public testing::Test {
  protected:

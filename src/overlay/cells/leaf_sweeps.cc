@@ -35,10 +35,10 @@ class Sweeps {
     for (uint32_t i = 0; i < leaf->vertices(); i += kLanes) read_forks(i, lanes_[i / kLanes]);
   }
 
-  HWY_INLINE void add_target(map::Position target) {
+  HWY_INLINE void add_target(map::Position target, uint32_t later_ms) {
     const uint32_t vertex = leaf_->segments.index_of(target.segment);
     const map::Weight weight = leaf_.weight(vertex);
-    if (!weight.closed()) from_tails_[vertex] = sooner(from_tails_[vertex], weight.part_ms(target.offset));
+    if (!weight.closed()) from_tails_[vertex] = sooner(from_tails_[vertex], weight.part_ms(target.offset) + later_ms);
   }
 
   HWY_INLINE void settle() {
@@ -155,11 +155,13 @@ class Sweeps {
 
 }  // namespace
 
-[[gnu::flatten]] uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> targets, Arena& arena) {
+[[gnu::flatten]] uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> targets,
+                                            std::span<const LateTarget> late_targets, Arena& arena) {
   auto* const times = arena.take<uint32_t>(leaf->vertices() + Fork::kWays);
   const Arena::Mark mark = arena.mark();
   Sweeps sweeps{leaf, arena};
-  for (const map::Position target : targets) sweeps.add_target(target);
+  for (const map::Position target : targets) sweeps.add_target(target, 0);
+  for (const LateTarget& target : late_targets) sweeps.add_target(target, target.later_ms);
   sweeps.settle();
   sweeps.write(times);
   arena.rewind(mark);
@@ -174,7 +176,10 @@ namespace kestrel::overlay::kernels {
 
 HWY_EXPORT(times_to_targets);
 uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> targets, Arena& arena) {
-  return KESTREL_DISPATCH(times_to_targets)(leaf, targets, arena);
+  return KESTREL_DISPATCH(times_to_targets)(leaf, targets, {}, arena);
+}
+uint32_t* times_to_targets(CellCosts leaf, std::span<const LateTarget> targets, Arena& arena) {
+  return KESTREL_DISPATCH(times_to_targets)(leaf, {}, targets, arena);
 }
 
 }  // namespace kestrel::overlay::kernels

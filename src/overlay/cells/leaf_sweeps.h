@@ -9,4 +9,13 @@ namespace kestrel::overlay::kernels {
 // would double most of the memory, so Bellman-Ford finds them. Fork::kWays times kNoPath follow.
 uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> targets, Arena& arena);
 
+// A target to whose times something is added.
+struct LateTarget : map::Position {
+  // At most kNoPath.
+  uint32_t later_ms = 0;
+  // For the caller.
+  uint32_t tag = 0;
+};
+uint32_t* times_to_targets(CellCosts leaf, std::span<const LateTarget> targets, Arena& arena);
+
 }  // namespace kestrel::overlay::kernels

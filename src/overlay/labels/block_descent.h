@@ -13,7 +13,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-// Works on what a fan keeps of the descent, so that a later one can go on with it.
+// Works on what a fan keeps of the descent.
 class BlockDescent {
  public:
   using Visit = LabelFan::Visit;
@@ -63,7 +63,7 @@ class BlockDescent {
       hand_down(*visit);
     }
     for (const LabelFan::Foot& foot : fan_.descent.feet) {
-      const Visit& leaf = visit_of(foot);
+      const Visit& leaf = *slot_of(*foot.leaf);
       const Departure from{*fan_.labels, *foot.leaf, foot.position};
       Vector best = hn::Set(kTag, kNoPath);
       for (uint32_t i = 0, exits = foot.leaf->exits; i < exits; i += kLanes)
@@ -72,20 +72,6 @@ class BlockDescent {
       if (leaf.step != nullptr) time = sooner(time, path_in_leaf({&foot.position, 1}, *leaf.step).time);
       times[foot.source] = sooner(times[foot.source], time);
     }
-  }
-
-  // For one of the planned feet.
-  Visit& visit_of(const LabelFan::Foot& foot) const { return *slot_of(*foot.leaf); }
-
-  // After run(), for any leaf of the block.
-  HWY_INLINE Visit& reach(SegmentId in_leaf) {
-    Visit* visit = fan_.descent.root;
-    while (visit->cell->kind == Cell::kInner) {
-      const Side side = visit->cell->side_of(in_leaf);
-      if (visit->children[side] == nullptr) hand_down(*add_child(*visit, side));
-      visit = visit->children[side];
-    }
-    return *visit;
   }
 
  private:

@@ -15,8 +15,9 @@ constexpr size_t kMostBytesASegment = 300;
 constexpr size_t kLineBytesASegment = 3;
 constexpr size_t kLeastLineBytes = 1 << 16;
 
-SegmentId exit_segment(const Cell& cell, uint32_t place) {
-  if (cell.kind != Cell::kInner) return cell.segments[cell.exit_vertices()[place]];
+// The segment, and its place among its leaf's exits.
+std::pair<SegmentId, uint16_t> exit_segment(const Cell& cell, uint16_t place) {
+  if (cell.kind != Cell::kInner) return {cell.segments[cell.exit_vertices()[place]], place};
   const ChildPlace below = in_child(cell, kExits, cell.cut_size() + place);
   return exit_segment(cell.child(below.side), *below.place);
 }
@@ -59,7 +60,8 @@ class BlockLister {
     for (uint32_t i = 0; i < cell.cut_size(); ++i) {
       BlockLink exit = on_cut[kExits][i], entry = on_cut[kEntries][i];
       const Block &from = plan_.blocks[exit.block], &to = plan_.blocks[entry.block];
-      exit.segment = entry.segment = exit_segment(*from.cell, exit.place);
+      std::tie(exit.segment, exit.leaf_exit) = exit_segment(*from.cell, exit.place);
+      entry.segment = exit.segment;
       plan_.links[from.first_link + exit.place] = entry;
       plan_.links[to.first_link + to.boundary[kExits] + entry.place] = exit;
     }
@@ -80,7 +82,8 @@ class BlockLister {
         {.block = index, .block_cell = static_cast<uint32_t>(&cell - &root_), .block_exits = cell.boundary[kExits]}, 0);
     const Unit* last = &unit;
     while (last->has_units()) last = &last->child(kRight);
-    const std::optional<LengthsShape> lengths = shape_of_lengths(cell);
+    const std::optional<LengthsShape> lengths =
+        shape_of_lengths(root_, cell, Block::lines(inside_bytes_), plan_.leaf_parts);
     plan_.insides.push_back({{static_cast<uint32_t>(&unit - units_), static_cast<uint32_t>(last - &unit + 1)},
                              {first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)},
                              static_cast<uint32_t>(inside_bytes_),
@@ -94,7 +97,7 @@ class BlockLister {
 
     Boundaries own;
     for (const Boundary by : {kExits, kEntries}) {
-      for (uint32_t place = 0; place < cell.boundary[by]; ++place) own[by].push_back({index, place});
+      for (uint16_t place = 0; place < cell.boundary[by]; ++place) own[by].push_back({index, place});
     }
     return own;
   }
@@ -144,7 +147,13 @@ BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_le
   BlockLister{tree, *this}.list();
   leaves.shrink_to_fit();
   leaf_starts = index_leaves(leaves, tree.root().segments);
-  bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links);
+  leaf_exits.outside = leaves.size();
+  for (const BlockLeaf& leaf : leaves)
+    leaf_exits.exit_bits = std::max<uint32_t>(leaf_exits.exit_bits, std::bit_width(leaf.exits));
+  fits &= leaves.size() << leaf_exits.exit_bits <= UINT32_MAX;
+  if (!with_lengths) leaf_parts.clear();
+  leaf_parts.shrink_to_fit();
+  bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links) + bytes_of(leaf_parts);
   line_bytes = kLeastLineBytes + kLineBytesASegment * tree.root().segments.size();
   const size_t snapshot_bytes =
       Heap::room_for(bytes + line_bytes) + most_label_bytes + (with_lengths ? length_bytes : 0);

@@ -108,7 +108,9 @@ struct SharedHubs {
 // One side of a segment between two blocks.
 struct BlockLink {
   uint32_t block = SegmentId::kNone;
-  uint32_t place = 0;
+  uint16_t place = 0;
+  // Among the exits of the segment's own leaf.
+  uint16_t leaf_exit = 0;
   SegmentId segment;
 };
 
@@ -127,13 +129,36 @@ struct alignas(32) BlockLeaf {
   std::array<uint8_t, 8> steps{};
 };
 
+// Where a leaf's lengths are. See block_lengths.h.
+struct LeafPart {
+  // From the start of the labels' heap.
+  uint32_t first_word = 0;
+  // Where in the tree the leaf is.
+  uint32_t cell = 0;
+  // Of its first exit.
+  uint32_t first_gate = 0;
+  uint16_t entries = 0;
+  uint16_t exits = 0;
+};
+
+// Gives a number to each exit of each leaf of a region.
+struct LeafExits {
+  uint32_t number_of(uint32_t leaf, uint32_t exit) const { return leaf << exit_bits | exit; }
+  uint32_t leaf_of(uint32_t number) const { return number >> exit_bits; }
+  uint32_t exit_of(uint32_t number) const { return number & ((1U << exit_bits) - 1); }
+
+  // This one follows the last leaf, and stands for all other regions.
+  uint32_t outside = 0;
+  uint32_t exit_bits = 0;
+};
+
 // One snapshot's copy of the plan below, with the places of its own cells and labels.
 struct Blocks {
-  const BlockLeaf& leaf_of(SegmentId id) const {
+  uint32_t leaf_number(SegmentId id) const {
     const uint32_t index = segments.index_of(id);
-    const LeafStarts& near = leaf_starts[index / 32];
-    return leaves[near.first_leaf + std::popcount(near.starts & (~0U >> (31 - index % 32)))];
+    return leaf_starts[index / 32].leaf_at(index);
   }
+  const BlockLeaf& leaf_of(SegmentId id) const { return leaves[leaf_number(id)]; }
   void prefetch_leaf_of(SegmentId id) const { prefetch(&leaf_starts[segments.index_of(id) / 32]); }
   // For each of a block's exits or entries, the block on its other side. None at the region's border.
   const BlockLink* links_of(const Block& block, Boundary by) const {
@@ -142,6 +167,8 @@ struct Blocks {
 
   // For 32 segments: the first one's leaf, and a bit for each further one that starts a leaf.
   struct LeafStarts {
+    uint32_t leaf_at(uint32_t index) const { return first_leaf + std::popcount(starts & (~0U >> (31 - index % 32))); }
+
     uint32_t first_leaf = 0;
     uint32_t starts = 0;
   };
@@ -155,6 +182,9 @@ struct Blocks {
   const BlockLink* links = nullptr;
   // For each of the region's exits.
   std::vector<BlockLink> exits;
+  // For each leaf, if there are lengths.
+  const LeafPart* leaf_parts = nullptr;
+  LeafExits leaf_exits;
 };
 
 // Of one block's lengths. See block_lengths.h.
@@ -164,7 +194,6 @@ struct LengthsShape {
   uint32_t gates = 0;
   // Where the lengths from the gates start.
   uint32_t table = 0;
-  uint16_t leaves = 0;
   uint16_t exits = 0;
 };
 
@@ -194,6 +223,9 @@ struct BlockPlan {
   std::vector<Blocks::LeafStarts> leaf_starts;
   std::vector<BlockLink> links;
   std::vector<BlockLink> exits;
+  // Empty unless it has lengths.
+  std::vector<LeafPart> leaf_parts;
+  LeafExits leaf_exits;
   // False if an index has overflowed.
   bool fits = true;
   // Of the arrays above.

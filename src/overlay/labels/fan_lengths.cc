@@ -11,7 +11,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "overlay/labels/last_block.h"
+#include "overlay/labels/gate_lengths.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
@@ -25,6 +25,101 @@ HWY_INLINE Vector labels_at(const uint8_t* first, Vector offsets) {
       hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(first), hn::BitCast(kSignedTag, offsets));
   return hn::And(words, hn::Set(kTag, kFar));
 }
+
+// Calls use(i) for each i < `size` whose lane of sums_from(i / kLanes * kLanes) equals `sum`.
+HWY_INLINE void for_each_equal(uint32_t size, uint32_t sum, const auto& sums_from, const auto& use) {
+  for (uint32_t first = 0; first < size; first += 64) {
+    const uint32_t count = sooner(size - first, 64);
+    uint64_t equal = 0;
+    for (uint32_t i = 0; i < count; i += kLanes)
+      equal |= bits_of(kTag, hn::Eq(sums_from(first + i), hn::Set(kTag, sum))) << i;
+    for (equal &= UINT64_MAX >> (64 - count); equal != 0; equal &= equal - 1) use(first + std::countr_zero(equal));
+  }
+}
+
+// For each i with a[i] + b[i] == sum.
+HWY_INLINE void for_each_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum, const auto& use) {
+  for_each_equal(size, sum, [=](uint32_t i) HWY_ATTR { return hn::LoadU(kTag, a + i) + hn::LoadU(kTag, b + i); }, use);
+}
+
+// The paths within the target's block, from its entries and from the sources in it.
+class LastBlock {
+ public:
+  // Takes a fan that has just run to one block.
+  LastBlock(const map::Map& map, LabelFan& fan)
+      : fan_(fan),
+        end_(fan.targets[0]),
+        leaves_(fan.labels->inside_of(*end_.block).leaves),
+        search_(*fan.labels, leaves_, *fan.gate_room, fan.arena),
+        paths_(map, search_, *fan.gate_room, fan.arena) {
+    prefetch_exactly(fan.labels->lengths(*end_.block).bytes, end_.block->boundary[kEntries] * sizeof(Gate));
+    prefetch_exactly(fan.labels->blocks().leaf_parts + leaves_.first, leaves_.size * sizeof(LeafPart));
+    const std::span targets{fan.arena.take<LateTarget>(end_.positions.size()), end_.positions.size()};
+    std::ranges::transform(end_.positions, targets.begin(), [](map::Position at) { return LateTarget{at}; });
+    search_.start(targets);
+    paths_.expect_last_leaves(targets);
+  }
+
+  // Returns what length_of() takes.
+  uint32_t add_entry(uint32_t place) {
+    longest_ = std::max(longest_, end_.times[place]);
+    entries_.push_back(place);
+    return entries_.size() - 1;
+  }
+  // After the entries. A source's time bounds that of its paths within the block.
+  void add_feet(std::span<const uint32_t> times) {
+    times_ = times;
+    for (const Foot& foot : fan_.descent.feet) {
+      if (times[foot.source] == kNoPath) continue;
+      longest_ = std::max(longest_, times[foot.source]);
+      search_.open(number_of(foot));
+    }
+  }
+
+  // Returns false once the search has gone far enough.
+  bool go_on() {
+    if (search_.is_full() || search_.inner_horizon() > longest_) return false;
+    search_.pass();
+    search_.gather();
+    return true;
+  }
+
+  // Takes in the lengths of the feet's paths.
+  void measure(std::span<uint64_t> lengths_cm) {
+    while (go_on()) continue;
+    for (const Foot& foot : fan_.descent.feet) {
+      if (times_[foot.source] == kNoPath) continue;
+      if (search_.is_full()) {
+        lengths_cm[foot.source] = PathTree::kUntold;
+      } else {
+        paths_.add_foot(number_of(foot), foot.position, foot.source, times_[foot.source]);
+      }
+    }
+    if (search_.is_full()) return;
+    for (uint32_t& entry : entries_) {
+      const Gate onto = fan_.labels->lengths(*end_.block).behind_entry(entry);
+      entry = paths_.add_entry(leaves_.first + onto.leaf, onto.entry);
+    }
+    paths_.walk();
+    paths_.measure_feet(lengths_cm);
+  }
+  uint64_t length_of(uint32_t entry) {
+    return search_.is_full() ? PathTree::kUntold : paths_.length_of(entries_[entry]);
+  }
+
+ private:
+  uint32_t number_of(const Foot& foot) const { return foot.leaf - fan_.labels->blocks().leaves; }
+
+  LabelFan& fan_;
+  const BlockEnd& end_;
+  const Run leaves_;
+  GateSearch search_;
+  GateLengths paths_;
+  std::span<const uint32_t> times_;
+  // Their places, and then their nodes.
+  List<uint32_t, 32> entries_;
+  uint32_t longest_ = 0;
+};
 
 // The lengths of the parts of paths that lie within blocks, where those are stored. The parts are added, then all are
 // measured together, and then each has a length.
@@ -50,9 +145,9 @@ class StoredParts {
     };
     for_each_equal(leaf.exits, foot.times[exit] - from.to_head, sums_from, [&](uint32_t k) HWY_ATTR {
       const BlockLengths lengths = labels_.lengths(*group.block);
-      const LeafLengths& places = labels_.lengths_of(leaf);
+      const LeafPart& part = part_of(leaf);
       const uint32_t vertex = foot.position.segment.value - leaf.first_segment.value;
-      const ToExit way{lengths.from_vertex(places, vertex, k), lengths.from_gate(places.first_gate + k, exit)};
+      const ToExit way{labels_.lengths(part).from_segment(vertex, k), lengths.from_gate(part.first_gate + k, exit)};
       for (const uint8_t* const length : way) prefetch(length);
       use(way);
     });
@@ -63,39 +158,29 @@ class StoredParts {
     return length;
   }
   // Of the target's block. Returns what length_from_entry() takes.
-  uint32_t add_entry(uint32_t place) {
-    has_entries_ = true;
-    return last_block_.add_entry(place);
-  }
+  uint32_t add_entry(uint32_t place) { return last_block_.add_entry(place); }
   // After the entries.
-  void add_feet(std::span<const uint32_t> times) {
-    if (has_entries_) last_block_.expect_entries();
-    last_block_.add_feet(times);
-  }
+  void add_feet(std::span<const uint32_t> times) { last_block_.add_feet(times); }
   void expect_block(const Block& block) const { prefetch(&labels_.inside_of(block)); }
-  void work_meanwhile() { last_block_.walk(kGatesMeanwhile); }
+  void work_meanwhile() { last_block_.go_on(); }
 
   // Takes in the lengths of the paths that stay in the target's block.
-  void measure(std::span<uint64_t> lengths_cm) {
-    last_block_.walk();
-    last_block_.measure_feet(lengths_cm);
-  }
+  void measure(std::span<uint64_t> lengths_cm) { last_block_.measure(lengths_cm); }
   static uint64_t length_of(const ToExit& way) { return add_lengths(length_at(way[0]), length_at(way[1])); }
   static uint64_t length_of(Through hop) { return length_at(hop); }
   uint64_t length_from_entry(uint32_t entry) { return last_block_.length_of(entry); }
 
  private:
-  // The last block's gates that are walked while the trails wait for their lines.
-  static constexpr size_t kGatesMeanwhile = 4;
+  const LeafPart& part_of(const BlockLeaf& leaf) const {
+    return labels_.blocks().leaf_parts[&leaf - labels_.blocks().leaves];
+  }
 
   void expect_lengths() const {
     for (const Group& group : fan_.groups) {
-      const LeafLengths* const leaves = labels_.lengths(*group.block).leaves();
-      const BlockLeaf* const first = labels_.blocks().leaves + labels_.inside_of(*group.block).leaves.first;
-      for (const Foot& foot : group.feet) prefetch(leaves + (foot.leaf - first));
-    }
-    for (const Group& group : fan_.groups) {
-      for (const Foot& foot : group.feet) prefetch(&map_.segment(foot.position.segment).length_cm);
+      for (const Foot& foot : group.feet) {
+        prefetch(&part_of(*foot.leaf));
+        prefetch(&map_.segment(foot.position.segment).length_cm);
+      }
     }
   }
 
@@ -103,7 +188,6 @@ class StoredParts {
   LabelFan& fan_;
   const RegionLabels& labels_;
   LastBlock last_block_;
-  bool has_entries_ = false;
 };
 
 // `Parts` is StoredParts or WalkedParts.

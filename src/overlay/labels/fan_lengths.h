@@ -1,25 +1,18 @@
 // The lengths of the paths whose times a LabelFan has found.
 //
 // A path leaves its source's block, hops from block to block on the way to its hub and from it, and enters the target's
-// block. The labels tell where, and the blocks' lengths how far it is. last_block.h measures the rest.
-// In a region with no lengths, the parts within blocks are walked.
+// block. The labels tell where, and the blocks' lengths how far it is. A GateSearch within that block measures the
+// rest. In a region with no lengths, the parts within blocks are walked.
 //
 // No rule for ties is needed: a source gets no length unless all its fastest paths are known to have the same.
 #pragma once
 
 #include <vector>
 
+#include "overlay/labels/told_lengths.h"
 #include "overlay/labels/walked_parts.h"
-#include "overlay/search/odometer.h"
-#include "overlay/search/path_tree.h"
 
 namespace kestrel::overlay {
-
-inline uint64_t told(uint32_t label_cm) { return label_cm == kFar ? PathTree::kUntold : label_cm; }
-inline uint64_t length_at(const uint8_t* label) { return told(kernels::label_at(label, 0)); }
-inline uint64_t add_lengths(uint64_t a, uint64_t b) {
-  return std::max(a, b) == PathTree::kUntold ? PathTree::kUntold : a + b;
-}
 
 // Borrows the fan, and holds scratch space.
 class FanLengths {

@@ -9,6 +9,7 @@
 #include "overlay/cells/line_queue.h"
 #include "overlay/cells/scratch_times.h"
 #include "overlay/labels/block_end.h"
+#include "overlay/labels/gate_room.h"
 
 namespace kestrel::overlay {
 
@@ -53,8 +54,6 @@ struct LabelFan {
     std::array<Visit*, 2> children{};
     // Among those that hold feet, from the top down.
     Visit* next = nullptr;
-    // For LastBlock, in a leaf of the target: from each vertex.
-    uint32_t* lengths_cm = nullptr;
   };
 
   // See block_descent.h.
@@ -78,6 +77,7 @@ struct LabelFan {
   // Of the paths that stay in that block.
   Descent descent;
   LineQueue lines;
+  std::unique_ptr<GateRoom> gate_room = std::make_unique<GateRoom>();
 };
 
 }  // namespace kestrel::overlay

@@ -114,7 +114,7 @@ const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCo
   prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
   kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
   kernels::copy_transposed({reinterpret_cast<uint32_t*>(bytes), entries}, {times, exits}, {exits, entries});
-  if (plan.with_lengths) make_lengths(bytes + inside.first_length(), plan, block, costs, bytes, arena);
+  if (plan.with_lengths) make_lengths(bytes, plan, block, costs, arena);
   return bytes;
 }
 

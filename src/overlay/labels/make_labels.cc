@@ -126,6 +126,8 @@ class Labeller {
     const Blocks::LeafStarts* const leaf_starts = copy_to(next, plan.leaf_starts);
     parts_.blocks = {costs.cells(), costs.layout().segments(), blocks_,   leaves_,
                      leaf_starts,   copy_to(next, plan.links), plan.exits};
+    if (plan.with_lengths) parts_.blocks.leaf_parts = leaf_parts_ = copy_to(next, plan.leaf_parts);
+    parts_.blocks.leaf_exits = plan.leaf_exits;
     const Cell* const shapes = &costs.layout().tree().root();
     for (Block& block : std::span{blocks_, plan.blocks.size()}) block.cell = costs.cells() + (block.cell - shapes);
   }
@@ -187,6 +189,9 @@ class Labeller {
     is_shared ? share_inside(index) : store_inside(index, arena);
     block.through_word = static_cast<int32_t>(times_through(costs_, plan_.insides[index].units.first) - costs_.words());
     block.inside_line = line_of(*parts_.insides[index]);
+    const Run leaves = plan_.with_lengths ? plan_.insides[index].leaves : Run{};
+    for (LeafPart& part : std::span{leaf_parts_ + leaves.first, leaves.size})
+      part.first_word += block.inside_line * kLineWords;
   }
 
   bool has_previous_costs(Run units) const {
@@ -251,6 +256,7 @@ class Labeller {
   LabelParts parts_;
   Block* blocks_;
   BlockLeaf* leaves_;
+  LeafPart* leaf_parts_ = nullptr;
 };
 
 }  // namespace

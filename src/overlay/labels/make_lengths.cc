@@ -11,6 +11,31 @@
 
 #include "overlay/labels/making_lanes.h"
 
+#ifndef KESTREL_MEASURED_BLOCK
+#define KESTREL_MEASURED_BLOCK
+namespace kestrel::overlay {
+
+// A block whose lengths are being made.
+struct MeasuredBlock {
+  BasicLeafLengths<uint32_t> lengths_of(size_t leaf) const {
+    return {reinterpret_cast<uint32_t*>(inside) + parts[leaf].first_word, parts[leaf].entries, parts[leaf].exits};
+  }
+
+  // It has the leaves' tables already.
+  uint8_t* inside = nullptr;
+  uint8_t* lengths = nullptr;
+  LengthsShape shape;
+  // These two are the plan's.
+  std::span<const BlockLeaf> leaves;
+  const LeafPart* parts = nullptr;
+  const Gate* gates = nullptr;
+  // A row for each entry.
+  kernels::Costs through;
+};
+
+}  // namespace kestrel::overlay
+#endif
+
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 namespace {
@@ -118,9 +143,9 @@ struct EntrySteps {
   Scratch lengths;
 };
 
-HWY_INLINE void measure_leaf(uint8_t* bytes, const LeafLengths& places, CellCosts leaf, const map::Map& map,
-                             EntrySteps entries, Arena& arena) {
-  const uint32_t segments = places.segments, vertices = leaf->vertices(), exits = places.exits;
+HWY_INLINE void measure_leaf(BasicLeafLengths<uint32_t> out, CellCosts leaf, const map::Map& map, EntrySteps entries,
+                             Arena& arena) {
+  const uint32_t segments = leaf->segments.size(), vertices = leaf->vertices(), exits = out.exits;
   const Fork* const forks = leaf->forks;
   auto* const steps_cm = arena.take<uint32_t>(segments + Fork::kWays);
   const map::Segment* const own = &map.segment(leaf->segments.first);
@@ -155,11 +180,11 @@ HWY_INLINE void measure_leaf(uint8_t* bytes, const LeafLengths& places, CellCost
     }
     carrier.store(lengths.from(0, first));
   }
-  store_columns(bytes + places.rows, lengths, {vertices, exits});
-  auto* const entry_times = reinterpret_cast<uint32_t*>(bytes + places.entry_times);
+  kernels::copy_transposed(out.times(), entries.times, {exits, out.entries});
+  store_columns(out.from_entry(0), lengths.from(segments), {out.entries, exits});
+  store_columns(out.from_segment(0), lengths, {segments, exits});
   for (size_t i = 0; i < vertices - segments; ++i) {
     for (uint32_t first = 0; first < exits; first += kLanes) {
-      hn::StoreU(hn::Load(kTag, entries.times[i] + first), kTag, entry_times + i * exits + first);
       hn::Store(hn::Load(kTag, lengths[segments + i] + first) + hn::Set(kTag, kOneStep), kTag,
                 entries.lengths[i] + first);
     }
@@ -169,8 +194,8 @@ HWY_INLINE void measure_leaf(uint8_t* bytes, const LeafLengths& places, CellCost
   }
 }
 
-HWY_INLINE void measure_gates(uint8_t* out, const BlockLengths& block, Costs through, const EntrySteps* entries,
-                              std::span<const BlockLeaf> leaves, const uint8_t* tables, Arena& arena) {
+HWY_INLINE void measure_gates(const MeasuredBlock& block, const EntrySteps* entries, Arena& arena) {
+  const std::span<const BlockLeaf> leaves = block.leaves;
   const uint32_t gates = block.shape.gates, exits = block.shape.exits;
   struct GateSteps {
     const uint32_t* times;
@@ -182,9 +207,9 @@ HWY_INLINE void measure_gates(uint8_t* out, const BlockLengths& block, Costs thr
   auto* const order = arena.take<uint32_t>(gates);
   uint32_t* end = order;
   for (uint32_t gate = gates; gate-- > 0;) {
-    const auto [leaf, entry] = block.gates()[gate];
+    const auto [leaf, entry] = block.gates[gate];
     if (leaf == Gate::kNoLeaf) continue;
-    const LeafLengths& places = block.leaves()[leaf];
+    const LeafPart& places = block.parts[leaf];
     steps[gate] = {entries[leaf].times[entry], entries[leaf].lengths[entry], places.first_gate, places.exits};
     *end++ = gate;
   }
@@ -193,16 +218,16 @@ HWY_INLINE void measure_gates(uint8_t* out, const BlockLengths& block, Costs thr
     for (uint32_t k = 0; k < count; k += Fork::kWays) take({first_to + k, times + k, lengths + k});
   };
 
-  const uint32_t block_entries = leaves.empty() ? gates : block.leaves()->first_gate;
+  const uint32_t block_entries = leaves.empty() ? gates : block.parts->first_gate;
   uint32_t* const inner_end = std::ranges::find_if(order, end, [=](uint32_t gate) { return gate < block_entries; });
   const Scratch lengths = take_rows({gates, exits}, arena);
   LengthCarrier carrier{gates, arena};
   for (uint32_t first = 0; first < exits; first += kLanes) {
     uint32_t gate = 0;
     for (; gate < block_entries; ++gate)
-      carrier.start(gate, padded(hn::LoadU(kTag, through[gate] + first), first, exits));
+      carrier.start(gate, padded(hn::LoadU(kTag, block.through[gate] + first), first, exits));
     for (const BlockLeaf& leaf : leaves) {
-      const Columns table{tables + leaf.table * sizeof(uint32_t) + kLabelBytes * first, exits};
+      const Columns table{block.inside + leaf.table * sizeof(uint32_t) + kLabelBytes * first, exits};
       for (uint32_t k = 0; k < leaf.exits; ++k)
         carrier.start(gate++, padded(LabelLoader::inner(table[k], false), first, exits));
     }
@@ -210,30 +235,28 @@ HWY_INLINE void measure_gates(uint8_t* out, const BlockLengths& block, Costs thr
     for (const uint32_t entry : std::span{inner_end, end}) carrier.measure(entry, list_steps);
     carrier.store(lengths.from(0, first));
   }
-  store_columns(out, lengths, {gates, exits});
+  store_columns(block.lengths + block.shape.table, lengths, {gates, exits});
 }
 
 }  // namespace
 
-// `bytes` have the leaves' places and the gates. `through` has a row for each entry, and `tables` are the leaves'.
-[[gnu::flatten]] void measure_block(uint8_t* bytes, LengthsShape shape, std::span<const Cell* const> cells,
-                                    const RegionCosts& costs, Costs through, std::span<const BlockLeaf> leaves,
-                                    const uint8_t* tables, Arena& arena) {
+[[gnu::flatten]] void measure_block(const MeasuredBlock& block, const RegionCosts& costs, Arena& arena) {
   const map::Map& map = costs.layout().map();
-  const BlockLengths block{bytes, shape};
-  auto* const entries = arena.take<EntrySteps>(cells.size());
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const CellCosts next{cells[std::min(i + 1, cells.size() - 1)], costs.words()};
+  const size_t leaves = block.leaves.size();
+  const auto cell_of = [&](size_t leaf) { return CellCosts{costs.cells() + block.parts[leaf].cell, costs.words()}; };
+  auto* const entries = arena.take<EntrySteps>(leaves);
+  for (size_t i = 0; i < leaves; ++i) {
+    const CellCosts next = cell_of(std::min(i + 1, leaves - 1));
     prefetch_exactly(next->forks, next->fork_count * sizeof(Fork));
     prefetch_exactly(next.matrices(), matrix_words(*next.cell) * sizeof(uint32_t));
     prefetch_exactly(&map.segment(next->segments.first), next->segments.size() * sizeof(map::Segment));
-    const Shape rows{cells[i]->boundary[kEntries], cells[i]->boundary[kExits]};
+    const Shape rows{block.parts[i].entries, block.parts[i].exits};
     entries[i] = {take_rows(rows, arena), take_rows(rows, arena)};
     const Arena::Mark mark = arena.mark();
-    measure_leaf(bytes, block.leaves()[i], {cells[i], costs.words()}, map, entries[i], arena);
+    measure_leaf(block.lengths_of(i), cell_of(i), map, entries[i], arena);
     arena.rewind(mark);
   }
-  measure_gates(bytes + shape.table, block, through, entries, leaves, tables, arena);
+  measure_gates(block, entries, arena);
 }
 
 }  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
@@ -259,11 +282,9 @@ void for_each_leaf_of(const Cell& block, const auto& use) {
   }
 }
 
-// Where a leaf's entry times start after its rows, and where they end.
-std::pair<size_t, size_t> bytes_of_leaf(const Cell& leaf) {
-  const size_t exits = leaf.boundary[kExits];
-  const size_t row_words = (kLabelBytes * leaf.vertices() * exits + 3) / sizeof(uint32_t);
-  return {row_words * sizeof(uint32_t), (row_words + leaf.boundary[kEntries] * exits) * sizeof(uint32_t)};
+size_t words_of_part(const Cell& leaf) {
+  const size_t entries = leaf.boundary[kEntries], exits = leaf.boundary[kExits];
+  return entries + entries * exits + (kLabelBytes * leaf.vertices() * exits + 3) / sizeof(uint32_t);
 }
 
 // Finds where each gate leads.
@@ -310,41 +331,57 @@ class GateJoiner {
   Arena& arena_;
 };
 
-}  // namespace
-
-std::optional<LengthsShape> shape_of_lengths(const Cell& block) {
-  size_t leaves = 0, gates = block.boundary[kEntries], table = 0;
-  for_each_leaf_of(block, [&](const Cell& leaf) {
-    ++leaves;
-    gates += leaf.boundary[kExits];
-    table += bytes_of_leaf(leaf).second;
-  });
-  table += leaves * sizeof(LeafLengths) + gates * sizeof(Gate);
-  if (leaves >= Gate::kNoLeaf || table + kLabelBytes * gates * block.boundary[kExits] > UINT32_MAX) return std::nullopt;
-  return LengthsShape{static_cast<uint32_t>(gates), static_cast<uint32_t>(table), static_cast<uint16_t>(leaves),
-                      block.boundary[kExits]};
+// Tells each entry of each leaf which exit it is.
+void link_leaves(const MeasuredBlock& block, const BlockPlan& plan, uint32_t index, IdRange<SegmentId> region) {
+  const LeafExits numbers = plan.leaf_exits;
+  const auto link = [&](uint32_t gate, uint32_t leaf, uint32_t exit) {
+    const Gate onto = block.gates[gate];
+    if (onto.leaf != Gate::kNoLeaf) block.lengths_of(onto.leaf).links[onto.entry] = numbers.number_of(leaf, exit);
+  };
+  const Block& own = plan.blocks[index];
+  for (uint32_t place = 0; place < own.boundary[kEntries]; ++place) {
+    const BlockLink from = plan.links[own.first_link + own.boundary[kExits] + place];
+    const uint32_t at = region.index_of(from.segment);
+    link(place, from.segment.valid() ? plan.leaf_starts[at / 32].leaf_at(at) : numbers.outside, from.leaf_exit);
+  }
+  for (uint32_t i = 0; i < block.leaves.size(); ++i) {
+    for (uint32_t exit = 0; exit < block.parts[i].exits; ++exit)
+      link(block.parts[i].first_gate + exit, plan.insides[index].leaves.first + i, exit);
+  }
 }
 
-void make_lengths(uint8_t* out, const BlockPlan& plan, uint32_t block, const RegionCosts& costs, const uint8_t* inside,
-                  Arena& arena) {
-  const BlockPlan::Inside& own = plan.insides[block];
-  const LengthsShape shape = own.lengths;
-  const Cell& cell = costs.cells()[costs.layout().tree().units[own.units.first].cells.first];
-  const std::span leaves{arena.take<const Cell*>(shape.leaves), shape.leaves};
-  auto* const places = reinterpret_cast<LeafLengths*>(out);
-  uint32_t count = 0, gate = cell.boundary[kEntries];
-  uint32_t at = shape.leaves * sizeof(LeafLengths) + shape.gates * sizeof(Gate);
-  for_each_leaf_of(cell, [&](const Cell& leaf) {
-    const auto [row_bytes, bytes] = bytes_of_leaf(leaf);
-    places[count] = {gate, at, static_cast<uint32_t>(at + row_bytes), static_cast<uint16_t>(leaf.segments.size()),
-                     leaf.boundary[kExits]};
-    leaves[count++] = &leaf;
-    gate += leaf.boundary[kExits];
-    at += bytes;
+}  // namespace
+
+std::optional<LengthsShape> shape_of_lengths(const Cell& root, const Cell& block, size_t first_length,
+                                             std::vector<LeafPart>& parts) {
+  size_t leaves = 0, gates = block.boundary[kEntries], table = gates * sizeof(Gate);
+  for_each_leaf_of(block, [&](const Cell& leaf) {
+    parts.push_back({static_cast<uint32_t>((first_length + table) / sizeof(uint32_t)),
+                     static_cast<uint32_t>(&leaf - &root), static_cast<uint32_t>(gates), leaf.boundary[kEntries],
+                     leaf.boundary[kExits]});
+    ++leaves;
+    gates += leaf.boundary[kExits];
+    table += words_of_part(leaf) * sizeof(uint32_t);
   });
-  GateJoiner{reinterpret_cast<Gate*>(places + shape.leaves), cell, arena};
-  kernels::measure_block(out, shape, leaves, costs, kernels::Costs{times_through(costs, own.units.first), shape.exits},
-                         std::span{plan.leaves}.subspan(own.leaves.first, own.leaves.size), inside, arena);
+  if (leaves >= Gate::kNoLeaf || table + kLabelBytes * gates * block.boundary[kExits] > UINT32_MAX) return std::nullopt;
+  return LengthsShape{static_cast<uint32_t>(gates), static_cast<uint32_t>(table), block.boundary[kExits]};
+}
+
+void make_lengths(uint8_t* inside, const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena) {
+  const BlockPlan::Inside& own = plan.insides[block];
+  const Cell& cell = costs.cells()[costs.layout().tree().units[own.units.first].cells.first];
+  auto* const gates = arena.take<Gate>(own.lengths.gates);
+  GateJoiner{gates, cell, arena};
+  const MeasuredBlock measured{inside,
+                               inside + own.first_length(),
+                               own.lengths,
+                               std::span{plan.leaves}.subspan(own.leaves.first, own.leaves.size),
+                               plan.leaf_parts.data() + own.leaves.first,
+                               gates,
+                               {times_through(costs, own.units.first), own.lengths.exits}};
+  std::uninitialized_copy_n(gates, cell.boundary[kEntries], reinterpret_cast<Gate*>(measured.lengths));
+  kernels::measure_block(measured, costs, arena);
+  link_leaves(measured, plan, block, costs.layout().segments());
 }
 
 }  // namespace kestrel::overlay

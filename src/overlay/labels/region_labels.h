@@ -86,8 +86,8 @@ class RegionLabels {
     const BlockPlan::Inside& inside = inside_of(block);
     return {bytes_ + block.through() + inside.first_length(), inside.lengths};
   }
-  const LeafLengths& lengths_of(const BlockLeaf& leaf) const {
-    return lengths(blocks().blocks[leaf.block]).leaves()[&leaf - blocks().leaves - insides_[leaf.block].leaves.first];
+  LeafLengths lengths(const LeafPart& part) const {
+    return {reinterpret_cast<const uint32_t*>(bytes_) + part.first_word, part.entries, part.exits};
   }
 
   // Null unless it has been kept.

@@ -51,9 +51,38 @@ void ThinSearch::measure_each(const Costs& costs, std::span<const End> sources, 
   add_regions(matrix.regions, column_.regions);
 }
 
+std::span<const End> ThinSearch::without_times(std::span<const End> ends, std::span<const uint32_t> times) {
+  untold_.clear();
+  for (size_t i = 0; i < ends.size(); ++i) {
+    if (times[i] != kNoPath || !is_on_map(ends[i])) continue;
+    untold_.resize(ends.size());
+    untold_[i] = ends[i];
+  }
+  return untold_;
+}
+
+void ThinSearch::measure_by_labels(const Costs& costs, std::span<const End> sources, const End& target,
+                                   Matrix& matrix) {
+  if (!near_.run(costs, sources, target, matrix.times_ms, matrix.lengths_cm))
+    return lengths_by_labels_.run(costs, sources, target, matrix);
+  const std::span<const End> far = without_times(sources, matrix.times_ms);
+  if (far.empty()) return;
+  rest_.times_ms.resize(far.size());
+  rest_.lengths_cm.resize(far.size());
+  lengths_by_labels_.run(costs, far, target, rest_);
+  for (size_t source = 0; source < far.size(); ++source) {
+    if (matrix.times_ms[source] != kNoPath) continue;
+    matrix.times_ms[source] = rest_.times_ms[source];
+    matrix.lengths_cm[source] = rest_.lengths_cm[source];
+  }
+}
+
 void ThinSearch::measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
-  lengths_by_labels_.run(costs, sources, target, matrix);
+  measure_by_labels(costs, sources, target, matrix);
   const auto is_untold = [&](size_t source) { return matrix.lengths_cm[source] == PathTree::kUntold; };
+  for (size_t source = 0; source < sources.size(); ++source) {
+    if (!is_on_map(sources[source])) matrix.lengths_cm[source] = 0;
+  }
   if (std::ranges::count(matrix.lengths_cm, PathTree::kUntold) > kFewTrips) {
     untold_.assign(sources.size(), {});
     for (size_t source = 0; source < sources.size(); ++source) {
@@ -64,7 +93,7 @@ void ThinSearch::measure(const Costs& costs, std::span<const End> sources, const
   for (size_t source = 0; source < sources.size(); ++source) {
     if (!is_untold(source)) continue;
     matrix.lengths_cm[source] = 0;
-    if (is_on_map(sources[source])) trips_.fill_pair(costs, sources[source], target, source, matrix);
+    trips_.fill_pair(costs, sources[source], target, source, matrix);
   }
 }
 
@@ -99,15 +128,8 @@ std::vector<RegionId> ThinSearch::search_fans(const Costs& costs, const Fans& fa
 std::span<const End> ThinSearch::search_labels(const Costs& costs, const Fans& fans, size_t one, Matrix& matrix) {
   times_.resize(fans.many.size());
   if (fans.by != kEntries || !by_labels_.run(costs, fans.many, fans.few[one], times_)) return fans.many;
-  untold_.clear();
-  for (size_t other = 0; other < fans.many.size(); ++other) {
-    matrix.times_ms[fans.pair(one, other)] = times_[other];
-    const End& end = fans.many[other];
-    if (times_[other] != kNoPath || !is_on_map(end)) continue;
-    untold_.resize(fans.many.size());
-    untold_[other] = end;
-  }
-  return untold_;
+  for (size_t other = 0; other < fans.many.size(); ++other) matrix.times_ms[fans.pair(one, other)] = times_[other];
+  return without_times(fans.many, times_);
 }
 
 void ThinSearch::search_fan(const Costs& costs, const End& one, Boundary by, std::span<const End> many,

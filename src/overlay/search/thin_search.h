@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "overlay/labels/fan_lengths.h"
+#include "overlay/labels/near_search.h"
 #include "overlay/search/fan_search.h"
 #include "overlay/search/path_tree.h"
 #include "overlay/search/trip_search.h"
@@ -24,6 +25,7 @@ class ThinSearch {
   bool time_by_labels(const Costs& costs, const End& source, const End& target, uint32_t& time) {
     return by_labels_.run(costs, {&source, 1}, target, {&time, 1}) && time != kNoPath;
   }
+  NearSearch& near() { return near_; }
 
  private:
   // The matrix as seen from its narrow side.
@@ -38,6 +40,10 @@ class ThinSearch {
   };
 
   void measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
+  // Gives the times and lengths that labels can tell.
+  void measure_by_labels(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
+  // Those that are on the map and have no time, with the others left empty. None at all if there are no such.
+  std::span<const End> without_times(std::span<const End> ends, std::span<const uint32_t> times);
   // For those of `sources` that are not left empty.
   void measure_tree(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
   // Fills in the times, and returns the regions that the paths may pass through.
@@ -54,11 +60,13 @@ class ThinSearch {
   PathTree tree_{fan_, arena_};
   LabelFan by_labels_{arena_};
   FanLengths lengths_by_labels_{by_labels_};
+  NearSearch near_{*by_labels_.gate_room, arena_};
   Horizon horizon_;
   std::vector<uint32_t> times_;
   std::vector<End> beyond_;
   std::vector<End> untold_;
   Matrix column_;
+  Matrix rest_;
 };
 
 }  // namespace kestrel::overlay

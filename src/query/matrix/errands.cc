@@ -20,6 +20,7 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
     Snapped& own = snapped[next];
     Errand& errand = all->errands_[next++];
     errand.source = source;
+    all->sources_.push_back(source);
     for (int point = 0; point < std::ssize(own.snaps); ++point)
       add_waypoint(costs, own, point, true, errand.moved, errand.stops);
     if (drivers[source].placed() && std::ranges::all_of(own.snaps, &map::Snap::placed))
@@ -45,8 +46,12 @@ void Errands::plan_legs(const overlay::Costs& costs, bool measures) {
   }
 }
 
-bool Errands::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+bool Errands::solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms) {
   return std::ranges::all_of(errands_, [&](Errand& errand) {
+    // The fastest way by any stop is then the best, and one search finds it.
+    const bool is_simple = request_.targets_size() == 1 && errand.legs.size() == 1 &&
+                           std::ranges::none_of(errand.stops, &Stop::is_shut_in);
+    if (is_simple && errand.legs.front().solve_for_best(costs, search, times_ms.subspan(errand.first_row))) return true;
     return std::ranges::all_of(errand.legs, [&](PairTimes& legs) { return legs.solve_here(costs, search); });
   });
 }

@@ -19,8 +19,10 @@ class Errands {
 
   // Call it before solving.
   void plan_legs(const overlay::Costs& costs, bool measures);
-  // As for a Job.
-  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  // The sources that have a `via`, whose own rows are of no use.
+  std::span<const uint32_t> sources() const { return span_of(sources_); }
+  // As for a Job. The first takes the times of the matrix's own search.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
   net::Task<Result<>> solve(AcrossRegions& regions);
   void append_places(std::vector<Coordinate>& places) const;
 
@@ -65,6 +67,7 @@ class Errands {
   const v1::MatrixRequest& request_;
   // By source.
   std::vector<Errand> errands_;
+  ShortList<uint32_t, 16> sources_;
 };
 
 // The sum of the dwells at a source's `via`.

@@ -107,7 +107,9 @@ bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search)
   if (places_ != nullptr) {
     for (const map::Snap& snap : snaps_) places_->expect(snap.place);
   }
-  return pairs_.solve_here(costs, search) && (!errands_ || errands_->solve_here(costs, search));
+  if (!errands_) return pairs_.solve_here(costs, search);
+  return pairs_.solve_here(costs, search, errands_->sources()) &&
+         errands_->solve_here(costs, search, pairs_.times_ms());
 }
 
 net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {

@@ -4,10 +4,13 @@
 
 namespace kestrel::query {
 
-bool PairTimes::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+bool PairTimes::solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> needless) {
   if (!has_pairs()) return true;
   if (!sources.is_held(costs) || !targets.is_held(costs)) return false;
-  matrix_ = search.matrix(costs, span_of(sources.ends()), span_of(targets.ends()), measures_);
+  Side::Ends ends = sources.ends();
+  for (const uint32_t source : sources.has_one_part_a_point() ? needless : needless.first(0)) ends[source] = {};
+  matrix_ = search.matrix(costs, span_of(ends), span_of(targets.ends()), measures_);
+  is_whole_ = false;
   return !gated_ || gated_->solve_here(costs, search, sources);
 }
 
@@ -16,13 +19,36 @@ net::Task<Result<>> PairTimes::solve(AcrossRegions& regions) {
   Result<overlay::Matrix> matrix = co_await regions.matrix(sources, targets, measures_);
   if (!matrix) co_return error_of(matrix);
   matrix_ = std::move(*matrix);
+  is_whole_ = false;
   if (gated_) co_return co_await gated_->solve(regions, sources);
   co_return Result<>{};
 }
 
+bool PairTimes::solve_for_best(const overlay::Costs& costs, overlay::Search& search,
+                               std::span<const uint32_t> onwards_ms) {
+  if (gated_ || sources.parts().size() != 1 || !targets.has_one_part_a_point()) return false;
+  ShortList<overlay::TimedEnd, 4> stops;
+  for (const Part& part : targets.parts()) stops.push_back({targets.end(part), onwards_ms[part.point]});
+  const Part& source = sources.parts().front();
+  const std::optional<overlay::ChosenStop> best = search.best_stop(costs, sources.end(source), span_of(stops));
+  if (!best) return false;
+  matrix_.times_ms.assign(stops.size(), overlay::kNoPath);
+  matrix_.times_ms[best->index] = best->time_ms;
+  matrix_.lengths_cm.assign(measures_ ? stops.size() : 0, best->length_cm);
+  matrix_.regions.assign(1, source.region);
+  return true;
+}
+
+const std::vector<uint32_t>& PairTimes::times_ms() {
+  if (!std::exchange(is_whole_, true)) {
+    if (!sources.has_one_part_a_point() || !targets.has_one_part_a_point()) fold_parts();
+    if (gated_) gated_->improve(matrix_);
+  }
+  return matrix_.times_ms;
+}
+
 overlay::Matrix PairTimes::take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) {
-  if (!sources.has_one_part_a_point() || !targets.has_one_part_a_point()) fold_parts();
-  if (gated_) gated_->improve(matrix_);
+  times_ms();
   if (places != nullptr && places->has_stale() && has_pairs()) find_places_passed(*places, passed);
   return std::move(matrix_);
 }

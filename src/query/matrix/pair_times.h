@@ -19,9 +19,14 @@ class PairTimes {
     if (has_pairs()) gated_ = GatedTrips::to(costs, targets, measures);
   }
 
-  // As for a Job.
-  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  // As for a Job. The first may leave out some sources, which ascend.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> needless = {});
   net::Task<Result<>> solve(AcrossRegions& regions);
+  // In place of either, for one source and the stops of one point, of which only the best matters. The others get no
+  // time. False if it cannot tell quickly.
+  bool solve_for_best(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> onwards_ms);
+  // Once it is solved, with a row or a column for each point.
+  const std::vector<uint32_t>& times_ms();
   // Call it once, when it is solved. The matrix has a row or a column for each point. Its searches keep no paths, so
   // `passed` gains the stale places that a path of that length could pass. Without `places` it gains none.
   overlay::Matrix take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
@@ -34,6 +39,8 @@ class PairTimes {
   void find_places_passed(const snapshot::PlaceIndex& places, std::vector<Coordinate>& passed) const;
 
   bool measures_ = false;
+  // Whether `matrix_` is one of points, with the gated trips in it.
+  bool is_whole_ = false;
   std::unique_ptr<GatedTrips> gated_;
   overlay::Matrix matrix_;
 };
