@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bench/followed_fleet.h"
+#include "bench/platform_calls.h"
 #include "bench/staged.h"
 #include "cli/command.h"
 #include "net/asio/asio_loop.h"
@@ -133,6 +134,9 @@ int run(const Options& options) {
     count_calls<v1::MatrixResponse>("trip", 1500, engine, [&] { return demand.travel_time(random); });
     count_calls<v1::RouteResponse>("route", 1000, engine, [&] { return demand.route(random); });
     count_fleet_calls(engine, staged->costs, places);
+    PlatformCalls platform{staged->costs, kSeed};
+    for (int fix = 0; fix < 2; ++fix) platform.drive();
+    count_calls<v1::MatrixResponse>("platform", 60, engine, [&] { return platform.matching_call(); });
     loop.close();
   }}.join();
   return cli::kExitOk;
