@@ -151,9 +151,10 @@ BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_le
   for (const BlockLeaf& leaf : leaves)
     leaf_exits.exit_bits = std::max<uint32_t>(leaf_exits.exit_bits, std::bit_width(leaf.exits));
   fits &= leaves.size() << leaf_exits.exit_bits <= UINT32_MAX;
+  length_bytes += bytes_of(leaf_parts) + kCacheLine;
   if (!with_lengths) leaf_parts.clear();
   leaf_parts.shrink_to_fit();
-  bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links) + bytes_of(leaf_parts);
+  bytes = bytes_of(blocks) + bytes_of(leaves) + bytes_of(leaf_starts) + bytes_of(links);
   line_bytes = kLeastLineBytes + kLineBytesASegment * tree.root().segments.size();
   const size_t snapshot_bytes =
       Heap::room_for(bytes + line_bytes) + most_label_bytes + (with_lengths ? length_bytes : 0);

@@ -228,7 +228,7 @@ struct BlockPlan {
   LeafExits leaf_exits;
   // False if an index has overflowed.
   bool fits = true;
-  // Of the arrays above.
+  // Of the arrays above, but for the leaves' parts, which count as lengths.
   size_t bytes = 0;
   // For kept lines.
   size_t line_bytes = 0;

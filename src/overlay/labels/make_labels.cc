@@ -116,16 +116,18 @@ class Labeller {
       : plan_(plan),
         costs_(costs),
         previous_(previous),
-        parts_{.heap = heap,
-               .own = heap->take(plan.bytes + plan.line_bytes),
-               .hubs = std::vector<Heap::Piece>(plan.blocks.size()),
-               .insides = {plan.blocks.size(), nullptr}} {
+        parts_{
+            .heap = heap,
+            .own = heap->take(plan.bytes + Block::lines(plan.line_bytes) + plan.leaf_parts.size() * sizeof(LeafPart)),
+            .hubs = std::vector<Heap::Piece>(plan.blocks.size()),
+            .insides = {plan.blocks.size(), nullptr}} {
     std::byte* next = parts_.own.get();
     blocks_ = copy_to(next, plan.blocks);
     leaves_ = copy_to(next, plan.leaves);
     const Blocks::LeafStarts* const leaf_starts = copy_to(next, plan.leaf_starts);
     parts_.blocks = {costs.cells(), costs.layout().segments(), blocks_,   leaves_,
                      leaf_starts,   copy_to(next, plan.links), plan.exits};
+    next += Block::lines(plan.line_bytes);
     if (plan.with_lengths) parts_.blocks.leaf_parts = leaf_parts_ = copy_to(next, plan.leaf_parts);
     parts_.blocks.leaf_exits = plan.leaf_exits;
     const Cell* const shapes = &costs.layout().tree().root();

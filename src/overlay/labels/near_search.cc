@@ -17,8 +17,8 @@ namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 namespace {
 
 // A search that has passed so many gates has cost about as much as the hubs would.
-constexpr size_t kMostPasses = 600;
-constexpr size_t kMostPassesAFoot = 30;
+constexpr size_t kMostPasses = 1200;
+constexpr size_t kMostPassesAFoot = 20;
 // For sources in more blocks the hubs are faster. See journal/near-search.md.
 constexpr size_t kMostBlocks = 3;
 
@@ -99,10 +99,10 @@ class NearFan {
       while (!left.empty()) {
         GateSearch::Estimate all;
         size_t own = 0;
-        do {
+        for (; own < left.size() && left[own].source == left.front().source; ++own) {
           const GateSearch::Estimate one = search_.estimate(left[own].leaf, left[own].at);
           all = {sooner(all.best, one.best), sooner(all.least_unknown, one.least_unknown)};
-        } while (++own < left.size() && left[own].source == left.front().source);
+        }
         if (!all.is_exact() && !is_last) break;
         if (all.is_exact()) times[left.front().source] = all.best;
         left = left.subspan(own);

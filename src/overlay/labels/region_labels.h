@@ -41,7 +41,7 @@ struct HopLine {
 // The memory of one snapshot's labels of one region.
 struct LabelParts {
   std::shared_ptr<Heap> heap;
-  // The arrays of `blocks`, and then the kept lines.
+  // The arrays of `blocks`, then the kept lines, and last any leaves' parts.
   Heap::Piece own;
   Blocks blocks;
   // For each block.

@@ -68,6 +68,7 @@ class Dijkstra::Goal {
 
   std::vector<SegmentId> segments() const {
     std::vector<SegmentId> all;
+    all.reserve(remainders_.size());
     for (const auto& [segment, remainder_ms] : remainders_) all.push_back(segment);
     return all;
   }
