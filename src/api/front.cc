@@ -341,6 +341,7 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
     const Served& served = served_now(own);
     if (queries_ != nullptr && urgency == client::Urgency::kOrdinary && served.map) {
       effort.yields = true;
+      effort.caller = context.caller->number();
       if (!client::has_dwells(request)) effort.work = client::work_of(request);
       effort.floor = request.min_snapshot();
       replicas.also = client::far_region(client::grid_for(served.map->region_grids(), request), request);

@@ -27,22 +27,22 @@ Error overloaded() {
 }  // namespace
 
 Result<> Gates::check_room_for_large_call(const Destination& destination, Instant now) {
-  return gate_to(destination, now).sheds_until > now ? tl::unexpected{overloaded()} : Result<>{};
+  return gate_to(destination, 0, now).sheds_until > now ? tl::unexpected{overloaded()} : Result<>{};
 }
 
 void Gates::enter(const CallPtr& call) {
-  Gate& gate = *(call->gate = &gate_to(call->destination, call->made));
+  Gate& gate = *(call->gate = &gate_to(call->destination, call->effort.caller, call->made));
   ++gate.calls;
   let_waiting_through(gate);
   gate.waiting.empty() && gate.admit(call->made) ? start_(call) : hold_back(call);
 }
 
 // A new set of replicas is the time to forget the sets that have gone.
-Gate& Gates::gate_to(const Destination& destination, Instant now) {
+Gate& Gates::gate_to(const Destination& destination, size_t caller, Instant now) {
   const uint64_t set = destination.role == cluster::pb::INGEST ? kIngestGate : peers_.replica_set(destination, now);
-  if (const auto found = gates_.find(set); found != gates_.end()) return found->second;
+  if (const auto found = gates_.find({set, caller}); found != gates_.end()) return found->second;
   if (gates_.size() >= kMostIdleGates) std::erase_if(gates_, [](const auto& entry) { return entry.second.calls == 0; });
-  Gate& gate = gates_[set];
+  Gate& gate = gates_[{set, caller}];
   if (destination.role == cluster::pb::INGEST) gate.window.emplace();
   return gate;
 }

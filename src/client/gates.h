@@ -11,7 +11,7 @@
 
 namespace kestrel::client {
 
-// Where the calls that yield wait for one set of replicas.
+// Where one caller's calls that yield wait for one set of replicas.
 struct Gate {
   bool admit(Instant now);
   Error refusal(Instant waited_since) const;
@@ -53,7 +53,7 @@ class Gates {
   void leave(const PendingCall& call, const Result<net::Response>& result);
 
  private:
-  Gate& gate_to(const Destination& destination, Instant now);
+  Gate& gate_to(const Destination& destination, size_t caller, Instant now);
   void hold_back(const CallPtr& call);
   void refuse(PendingCall& call);
   void let_waiting_through(Gate& gate);
@@ -62,7 +62,8 @@ class Gates {
   NodeChooser& peers_;
   const Pace& pace_;
   Callback<void(const CallPtr&)> start_;
-  std::map<uint64_t, Gate> gates_;
+  // By the set of replicas and the caller.
+  std::map<std::pair<uint64_t, size_t>, Gate> gates_;
 };
 
 }  // namespace kestrel::client

@@ -42,7 +42,8 @@ class WithdrawnCalls {
    public:
     Watch() = default;
     Watch(const std::atomic<uint64_t>& slot, uint64_t tag) : slot_(&slot), tag_(tag) {}
-    bool is_withdrawn() const { return slot_ != nullptr && slot_->load(std::memory_order_relaxed) == tag_; }
+    bool has_tag() const { return slot_ != nullptr; }
+    bool is_withdrawn() const { return has_tag() && slot_->load(std::memory_order_relaxed) == tag_; }
 
    private:
     const std::atomic<uint64_t>* slot_ = nullptr;

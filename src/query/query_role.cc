@@ -121,6 +121,7 @@ QueryRole::Worker& QueryRole::worker_on(const net::Loop& loop) const {
 Context QueryRole::context_of(const net::Exchange& exchange, Urgency urgency) const {
   Context context = Context::of(exchange, urgency);
   context.withdrawal = withdrawn_.watch(exchange.request());
+  context.is_passed_on = context.withdrawal.has_tag() && exchange.session().multiplexed;
   return context;
 }
 

@@ -141,6 +141,29 @@ TEST_F(TroubledNodes, RefusedTripsStayWithTheClient) {
   world.run_for(1s);
 }
 
+// Nodes refuse only the caller that is beyond its share.
+TEST_F(TroubledNodes, OneCallersRefusalsHoldBackNoOtherCallersTrips) {
+  for (Node& node : nodes) node.failure = Error{Code::kResourceExhausted, "busy", 1s};
+  offer(200ms, 49);
+  for (Node& node : nodes) node = {.cost = 100us};
+  for (Machine* machine : machines) machine->pause();
+  offer(5ms, 49);
+  const int before = attempts();
+  Effort effort = Effort::quick(client->now() + kDeadline);
+  effort.yields = true;
+  effort.caller = 1;
+  Tally other;
+  for (int trip = 0; trip < 100; ++trip) {
+    client->program<Balancer>()->call(Destination::near(RegionId{0}), kMatrix, {}, effort,
+                                      [&other](const auto& reply) { other.answered += reply ? 1 : 0; });
+  }
+  for (Machine* machine : machines) machine->resume();
+  world.run_for(10ms);
+  EXPECT_GE(attempts() - before, 100);
+  EXPECT_EQ(other.answered, 100);
+  world.run_for(1s);
+}
+
 TEST_F(TroubledNodes, AnOverloadedRegionHoldsBackNoOtherRegionsTrips) {
   for (const int node : {0, 1, 2, 4}) nodes[node].cost = 1ms;
   Tally elsewhere;

@@ -32,9 +32,16 @@ class CrowdedNode final : public net::Loop {
     bool names_deadline = true;
     // A call that has timed out is made again so many times.
     int retries = 0;
+    // When they hang up, if that is before the call's time is over.
+    Duration hangs_up_after = kPatience;
+    // They are other nodes.
+    bool passes_calls_on = false;
   };
   static Callers pools(size_t count, size_t connections) { return {count, connections, false}; }
   static Callers channels(size_t count) { return {count, SIZE_MAX, true}; }
+  static Callers nodes(size_t count) {
+    return {.count = count, .most_in_flight = SIZE_MAX, .is_http2 = true, .passes_calls_on = true};
+  }
 
   struct Call {
     Urgency urgency;
@@ -133,7 +140,10 @@ class CrowdedNode final : public net::Loop {
     size_t in_flight = 0;
   };
   struct Connection {
-    explicit Connection(Client& of) : client(of) { session.is_http2 = of.kind.is_http2; }
+    explicit Connection(Client& of) : client(of) {
+      session.is_http2 = of.kind.is_http2 && !of.kind.passes_calls_on;
+      session.multiplexed = of.kind.passes_calls_on;
+    }
 
     Client& client;
     net::Session session;
@@ -157,7 +167,7 @@ class CrowdedNode final : public net::Loop {
   Connection& connect(Client& client) {
     Connection& connection = connections_.emplace_back(client);
     connection.session.look_for_caller = [this, kind = client.kind](uint64_t call, bool /*prods*/) {
-      if (!kind.hangs_up || now_ < calls[call].made + kPatience) return net::Presence::kWaiting;
+      if (!kind.hangs_up || now_ < calls[call].made + kind.hangs_up_after) return net::Presence::kWaiting;
       return kind.is_http2 ? net::Presence::kGone : net::Presence::kUnknown;
     };
     connection.session.restraints.shut = [this, &connection]() -> net::Restraints::Reopen {
@@ -197,6 +207,7 @@ class CrowdedNode final : public net::Loop {
       Context context{{.deadline = arrived + (connection.client.kind.names_deadline ? kPatience : 1min)}};
       context.urgency = call->urgency;
       context.caller = call->caller;
+      context.is_passed_on = connection.client.kind.passes_calls_on;
       context.arrived = arrived;
       context.session = &connection.session;
       context.call = call->number;

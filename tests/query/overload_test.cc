@@ -210,6 +210,50 @@ TEST(Overload, SlicesOfTripsAreShortWhileMatchingCallsCome) {
   EXPECT_LT(slowest_ms(node.made(Urgency::kMatching, kSettled, kLength)), 8);
 }
 
+// One that hangs up connects again, which costs the node more than a refusal.
+TEST(Overload, PoolsThatGiveUpEarlyAndNameNoDeadlineAreRefusedBeforeTheyHangUp) {
+  for (const Duration patience : {50ms, 80ms, 150ms}) {
+    CrowdedNode node{300us};
+    CrowdedNode::Callers pools = CrowdedNode::pools(100, SIZE_MAX);
+    pools.hangs_up = true;
+    pools.names_deadline = false;
+    pools.hangs_up_after = patience;
+    node.offer(node.add(pools), Urgency::kMatching, 5, 0s, kLength + 1s);
+    node.run();
+    const std::vector<Call> calls = node.made(Urgency::kMatching, kSettled, kLength);
+    const auto is_left = [&](const Call& call) { return call.ended > call.made + patience; };
+    EXPECT_LT(std::ranges::count_if(calls, is_left), calls.size() / 5) << to_ms(patience);
+  }
+}
+
+// Gives the shares of the capacity that go, within 80 ms, to the calls that come in here and to those passed on.
+std::pair<double, double> served_beside_other_nodes(const CrowdedNode::Callers& own, double own_load,
+                                                    double passed_load) {
+  CrowdedNode node{300us};
+  node.offer(node.add(own), Urgency::kMatching, own_load, 0s, kLength + 1s);
+  const size_t own_calls = node.calls.size();
+  node.offer(node.add(CrowdedNode::nodes(8)), Urgency::kMatching, passed_load, 0s, kLength + 1s);
+  node.run();
+  std::pair<double, double> served;
+  for (const Call& call : node.made(Urgency::kMatching, kSettled, kLength)) {
+    if (!call.is_answered || call.ended > call.made + 80ms) continue;
+    (call.number < own_calls ? served.first : served.second) +=
+        to_seconds(node.answer_cost()) / to_seconds(kLength - kSettled);
+  }
+  return served;
+}
+
+TEST(Overload, CallsThatOtherNodesHavePassedOnGoFirstButLeaveTheNodesOwnCallersAPart) {
+  for (const CrowdedNode::Callers& callers : {CrowdedNode::channels(100), CrowdedNode::pools(100, SIZE_MAX)}) {
+    const auto [own, passed] = served_beside_other_nodes(callers, 2, 0.6);
+    EXPECT_GT(passed, 0.57);
+    EXPECT_GT(own + passed, 0.85);
+    const auto [own_of_hot, passed_to_hot] = served_beside_other_nodes(callers, 0.2, 3);
+    EXPECT_GT(own_of_hot, 0.15);
+    EXPECT_GT(own_of_hot + passed_to_hot, 0.85);
+  }
+}
+
 struct TwoCallers {
   explicit TwoCallers(double modest_share) { modest.set_limits({.share = modest_share}); }
 

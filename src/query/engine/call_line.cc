@@ -26,6 +26,9 @@ constexpr int kPromptCallsForABenching = 64;
 // free their connections for their pools' other calls.
 constexpr Duration kWorkForAnEarlyRefusal = 200us;
 constexpr Duration kEarlyRefusalAfter = 25ms;
+// Where all nodes are equally busy, fewer calls are passed on than come in. A node that gets more keeps a part of its
+// time for its own callers.
+constexpr int kMostPassedInARow = 3;
 constexpr Duration kCountingPeriod = 100ms;
 
 template <typename T>
@@ -52,20 +55,20 @@ tl::unexpected<Error> CallLine::overloaded() {
   return tl::unexpected{Error{Code::kResourceExhausted, "this node is overloaded; slow down or add query nodes", 1s}};
 }
 
-bool CallLine::is_short(const Calls& calls, size_t most) const {
-  return calls.size() < most && cost_of(calls.size()) <= kLittleWork;
-}
+bool CallLine::is_crowded() const { return std::ssize(plain_) * kLongestWait > kEnoughPlainCalls * plain_patience_; }
+
+bool CallLine::is_short(size_t turns, size_t most) const { return turns < most && cost_of(turns) <= kLittleWork; }
 
 // It goes by the line's length. The oldest call's wait would stay long until the whole line had drained.
-bool CallLine::has_room_to_share() const {
-  return !is_overloaded_ || is_short(sharing_, kShortLine) ||
-         static_cast<double>(sharing_.size()) <= served_per_second_ * to_seconds(rules_.wait_in_overload);
+bool CallLine::has_room_for(size_t turns) const {
+  return !is_overloaded_ || is_short(turns, kShortLine) ||
+         static_cast<double>(turns) <= served_per_second_ * to_seconds(rules_.wait_in_overload);
 }
 
 void CallLine::push(const Context& context, Work work, Instant now) {
   last_pushed_ = now;
   is_losing_ |= backlog() > std::max(context.deadline - context.arrived, kLeastPatience);
-  place_for(*context.session, now)
+  (context.is_passed_on ? passed_ : place_for(*context.session, now))
       .push_back({is_calm() ? now : context.arrived, context.arrived, context.deadline, context.session, context.call,
                   context.withdrawal, std::move(work)});
 }
@@ -77,8 +80,8 @@ CallLine::Calls& CallLine::place_for(net::Session& caller, Instant now) {
   if (!is_overloaded_ || is_benched) return plain_;
   if (prompt_.empty()) prompt_since_ = now;
   const bool is_lasting = now - prompt_since_ > kLongestPromptSpell;
-  is_benched =
-      !is_short(prompt_, kMostPromptCalls) || (is_lasting && ++lasting_prompt_calls_ % kPromptCallsForABenching == 0);
+  is_benched = !is_short(turns_until_empty(prompt_), kMostPromptCalls) ||
+               (is_lasting && ++lasting_prompt_calls_ % kPromptCallsForABenching == 0);
   return is_benched ? plain_ : prompt_;
 }
 
@@ -88,6 +91,7 @@ void CallLine::review(Duration unseen_wait, bool holds, Instant now) {
   const Duration wait = std::max(oldest_wait(now), unseen_wait);
   const bool has_caught_up = wait < kShortWait && !are_pools_waiting;
   is_losing_ &= !has_caught_up;
+  if (is_calm()) plain_patience_ = kLongestWait;
   const bool is_fed = !rules_.is_patient || now - last_pushed_ < kEndOfBurst;
   const bool is_behind = is_losing_ || (is_fed && (are_pools_waiting || wait > rules_.long_wait));
   behind_since_ = is_behind ? std::min(behind_since_, now) : Instant::max();
@@ -96,7 +100,19 @@ void CallLine::review(Duration unseen_wait, bool holds, Instant now) {
 
 bool CallLine::is_plain_refusal_due(Instant now) const {
   const bool may_be_early = is_overloaded_ && work_since_refusal_ >= kWorkForAnEarlyRefusal;
-  return plain_.size() > kMostPlainCalls || wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : kLongestWait);
+  return plain_.size() > kMostPlainCalls ||
+         wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : plain_patience_);
+}
+
+// A plain caller that gives up closes its connection, and a new one costs as much as three refusals. So the limit falls
+// quickly and rises slowly. Only a call that has waited just as long as it may says anything, and a stall's calls do
+// not.
+void CallLine::learn_patience(const Waiting& refused, Instant now) {
+  const Duration beyond = now - refused.since - plain_patience_;
+  if (beyond < 0s || beyond > plain_patience_ / 10) return;
+  const bool has_left = refused.session->presence_of(refused.call) != net::Presence::kWaiting;
+  plain_patience_ += has_left ? -plain_patience_ / 3 : plain_patience_ / 2000;
+  plain_patience_ = std::clamp(plain_patience_, kEarlyRefusalAfter, kLongestWait);
 }
 
 // For calls that are not benched. They hold no connection up, so while the line is calm they also wait out the matching
@@ -104,8 +120,8 @@ bool CallLine::is_plain_refusal_due(Instant now) const {
 Duration CallLine::longest_wait() const { return is_calm() ? kLongestWait + kLittleWork : kLongestWait; }
 
 bool CallLine::is_refusal_due(Instant now) const {
-  return limits_waits() &&
-         (is_plain_refusal_due(now) || std::max(wait_in(sharing_, now), wait_in(prompt_, now)) > longest_wait());
+  return limits_waits() && (is_plain_refusal_due(now) || std::max({wait_in(passed_, now), wait_in(sharing_, now),
+                                                                   wait_in(prompt_, now)}) > longest_wait());
 }
 
 bool CallLine::refuse_one_if_due(Instant now) {
@@ -113,10 +129,11 @@ bool CallLine::refuse_one_if_due(Instant now) {
   if (is_plain_refusal_due(now)) {
     work_since_refusal_ = std::max<Duration>(work_since_refusal_ - kWorkForAnEarlyRefusal, 0s);
     plain_.front().session->restraints.is_benched = true;
+    learn_patience(plain_.front(), now);
     take_first(plain_).work(overloaded());
     return true;
   }
-  for (Calls* calls : {&sharing_, &prompt_}) {
+  for (Calls* calls : {&passed_, &sharing_, &prompt_}) {
     if (wait_in(*calls, now) <= longest_wait()) continue;
     const Waiting call = take_first(*calls);
     call.work(now >= call.deadline ? expired() : overloaded());
@@ -128,6 +145,12 @@ bool CallLine::refuse_one_if_due(Instant now) {
 // Unless the line is calm, the two kinds of connection take turns. A benched call has spent most of its time in its
 // caller's pool, so only the newest is of use.
 CallLine::Waiting CallLine::take_next(Instant now) {
+  if (!passed_.empty() && (passed_in_a_row_ < kMostPassedInARow || (sharing_.empty() && !has_plain_calls()))) {
+    passed_in_a_row_ = std::min(passed_in_a_row_ + 1, kMostPassedInARow);
+    const bool is_stale = is_losing_ && !is_overloaded_ && wait_in(passed_, now) > rules_.wait_in_overload;
+    return is_stale ? take_last(passed_) : take_first(passed_);
+  }
+  passed_in_a_row_ = 0;
   const bool prefers_plain =
       is_calm() ? std::max(wait_in(plain_, now), wait_in(prompt_, now)) > wait_in(sharing_, now) : !took_plain_last_;
   took_plain_last_ = sharing_.empty() || (prefers_plain && has_plain_calls());
@@ -171,7 +194,10 @@ void CallLine::note_cost(Duration cost, Instant now) {
   usual_cost_ += (std::min(cost, 4 * usual_cost_ + kLeastJump) - usual_cost_) / 32;
   work_since_refusal_ = std::min(work_since_refusal_ + usual_cost_, kWorkForAnEarlyRefusal + 8 * usual_cost_);
   ++served_;
+  passed_served_ += passed_in_a_row_ > 0 ? 1 : 0;
   if (now - counted_since_ < kCountingPeriod) return;
+  const double own = static_cast<double>(served_ - std::exchange(passed_served_, 0));
+  turns_for_own_call_ = std::min<double>(static_cast<double>(served_) / std::max(own, 1.0), 1 + kMostPassedInARow);
   served_per_second_ = static_cast<double>(std::exchange(served_, 0)) / to_seconds(now - counted_since_);
   counted_since_ = now;
 }

@@ -19,6 +19,9 @@ namespace kestrel::query {
 // are shut out (net::Channels). As many plain HTTP/1.1 connections as keep the loop busy are answered promptly, so
 // that their pools have no queue in which calls grow stale. The others are *benched*. Their calls are refused late,
 // since they bring no more meanwhile, but before their callers give up and connect again. See journal/overload.md.
+//
+// Calls that another node has *passed on* have had work done on them, and their refusal holds no caller back. So they
+// go before the others and have room of their own, and a cluster sheds its excess where calls come in.
 class CallLine {
  public:
   // Gets the present time, or the reason why the call is refused.
@@ -46,15 +49,18 @@ class CallLine {
   static tl::unexpected<Error> expired();
   static tl::unexpected<Error> overloaded();
 
-  bool is_empty() const { return sharing_.empty() && !has_plain_calls(); }
+  bool is_empty() const { return passed_.empty() && sharing_.empty() && !has_plain_calls(); }
   bool has_plain_calls() const { return !plain_.empty() || !prompt_.empty(); }
-  bool is_crowded() const { return plain_.size() > kEnoughPlainCalls; }
+  // Whether it has enough plain calls to refuse. Calls that may wait less come round sooner.
+  bool is_crowded() const;
+  bool has_hurried_callers() const { return plain_patience_ < kLongestWait; }
   bool is_calm() const { return !is_losing_ && !is_overloaded_; }
   bool is_overloaded() const { return is_overloaded_; }
   bool is_behind(Instant now) const { return is_overloaded_ || oldest_wait(now) > rules_.long_wait; }
   // These two are for the calls of connections that carry many at a time.
   Duration sharing_wait(Instant now) const { return wait_in(sharing_, now); }
-  bool has_room_to_share() const;
+  bool has_room_to_share() const { return has_room_for(turns_until_empty(sharing_)); }
+  bool has_room_for_passed() const { return has_room_for(passed_.size()); }
 
   void push(const Context& context, Work work, Instant now);
   // Call it in each turn, with the wait that calls have had where the line cannot see them. While it `holds`, an
@@ -83,11 +89,19 @@ class CallLine {
   using Calls = std::deque<Waiting>;
 
   static Duration wait_in(const Calls& calls, Instant now) { return calls.empty() ? 0s : now - calls.front().since; }
-  Duration oldest_wait(Instant now) const { return std::max(wait_in(sharing_, now), wait_in(plain_, now)); }
+  Duration oldest_wait(Instant now) const {
+    return std::max({wait_in(passed_, now), wait_in(sharing_, now), wait_in(plain_, now)});
+  }
   Duration cost_of(size_t calls) const { return usual_cost_ * static_cast<int64_t>(calls); }
-  Duration backlog() const { return cost_of(sharing_.size() + plain_.size() + prompt_.size()); }
-  bool is_short(const Calls& calls, size_t most) const;
+  Duration backlog() const { return cost_of(passed_.size() + sharing_.size() + plain_.size() + prompt_.size()); }
+  bool is_short(size_t turns, size_t most) const;
   bool limits_waits() const { return !rules_.is_patient || !is_calm(); }
+  // For calls that were not passed on, with the turns that those take meanwhile.
+  size_t turns_until_empty(const Calls& calls) const {
+    return static_cast<size_t>(static_cast<double>(calls.size()) * turns_for_own_call_);
+  }
+  bool has_room_for(size_t turns) const;
+  void learn_patience(const Waiting& refused, Instant now);
   Calls& place_for(net::Session& caller, Instant now);
   bool is_plain_refusal_due(Instant now) const;
   Duration longest_wait() const;
@@ -96,6 +110,8 @@ class CallLine {
   void note_loss(Instant now);
 
   const Rules rules_;
+  Calls passed_;
+  int passed_in_a_row_ = 0;
   // From connections that carry many calls at a time, and from the others.
   Calls sharing_;
   Calls plain_;
@@ -103,6 +119,8 @@ class CallLine {
   Calls prompt_;
   Instant prompt_since_;
   int64_t lasting_prompt_calls_ = 0;
+  // How long a benched call may wait. Few plain callers name their deadline, so it is learned from those that leave.
+  Duration plain_patience_ = kLongestWait;
   bool took_plain_last_ = false;
   // The work on answers that no early refusal has used up yet.
   Duration work_since_refusal_{};
@@ -112,7 +130,9 @@ class CallLine {
   Duration usual_cost_{};
   // How many calls it gets through, which also depends on what else the loop has to do.
   double served_per_second_ = 0;
+  double turns_for_own_call_ = 1;
   size_t served_ = 0;
+  size_t passed_served_ = 0;
   Instant counted_since_;
 
   // The present spell of calls that were given up while they waited.

@@ -13,7 +13,8 @@ namespace {
 constexpr int kSliceToReading = 3;
 constexpr Duration kLongestSliceWhenBehind = 15ms;
 // A call that is passed on waits out a slice three times, and a balancer gives it 80 ms. So slices are short until this
-// long after the last matching call of a caller whose own are not too many.
+// long after the last matching call that was passed on, or whose caller's own are not too many. They are short for
+// callers who give up as early, too.
 constexpr Duration kLongestSliceBesideMatching = 3ms;
 constexpr Duration kMatchingExpectedFor = 250ms;
 // Reading that takes longer is mostly matching calls, which need the time.
@@ -54,7 +55,7 @@ CallQueue::Lines& CallQueue::lines_of(net::Caller& caller) {
 
 Result<bool> CallQueue::admit(Lines& lines, const Context& context, Instant now) {
   const Urgency urgency = context.urgency;
-  const bool has_room = note_arrival(lines, *context.session, urgency, context.deadline, now);
+  const bool has_room = note_arrival(lines, *context.session, urgency, context.is_passed_on, context.deadline, now);
   if (now >= context.deadline) return CallLine::expired();
   if (!has_room) return CallLine::overloaded();
   if (urgency == Urgency::kExempt || urgency == Urgency::kBulk) return true;
@@ -64,7 +65,8 @@ Result<bool> CallQueue::admit(Lines& lines, const Context& context, Instant now)
   return is_empty() && now - turn_start_ < kSlice;
 }
 
-bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgency, Instant deadline, Instant now) {
+bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgency, bool is_passed_on, Instant deadline,
+                             Instant now) {
   lines.last_arrival = now;
   if (!std::exchange(lines.is_active, true)) active_.push_back(&lines);
   if (!is_in_turn_) start_turn(now);
@@ -81,7 +83,10 @@ bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgenc
   restraints.crowding = lines.matching.is_crowded()   ? net::Crowding::kOfAllQueries
                         : lines.ordinary.is_crowded() ? net::Crowding::kOfTrips
                                                       : net::Crowding::kNone;
-  const bool has_room = has_room_for(lines, session, urgency);
+  const bool is_passed_matching = is_passed_on && urgency == Urgency::kMatching;
+  if (is_passed_matching) last_passed_arrival_ = now;
+  const bool has_room =
+      is_passed_matching ? lines.matching.has_room_for_passed() : has_room_for(lines, session, urgency);
   if (!has_room && urgency == Urgency::kMatching) lines.last_matching_refusal = now;
   if (!session.is_http2 || urgency == Urgency::kBulk) return has_room;
   is_urgent ? lines.channels.note_matching(restraints, now) : lines.channels.note_trip(restraints, now);
@@ -110,7 +115,7 @@ const net::Response* CallQueue::turn_away(Lines& lines, net::Session& channel, c
   if (!lines.is_overloaded()) return nullptr;
   const Urgency urgency = urgency_at_a_glance(request);
   if (has_room_for(lines, channel, urgency)) return nullptr;
-  note_arrival(lines, channel, urgency, Instant::max(), loop_.now());
+  note_arrival(lines, channel, urgency, false, Instant::max(), loop_.now());
   return &refusal;
 }
 
@@ -201,9 +206,11 @@ void CallQueue::end_turn() {
 
 Duration CallQueue::longest_slice(Instant now) const {
   const bool expects_matching = any_lines([&](const Lines& lines) {
+    if (lines.matching.has_hurried_callers()) return true;
     return lines.matching.is_calm() && now - lines.last_matching_arrival < kMatchingExpectedFor;
   });
-  return expects_matching ? kLongestSliceBesideMatching : kLongestSliceWhenBehind;
+  return expects_matching || now - last_passed_arrival_ < kMatchingExpectedFor ? kLongestSliceBesideMatching
+                                                                               : kLongestSliceWhenBehind;
 }
 
 // A line that is not calm gives way to reading, since the calls in the sockets are newer than any that it has. A calm

@@ -100,7 +100,8 @@ class CallQueue {
   // Returns whether the call runs at once, unless it is refused.
   Result<bool> admit(Lines& lines, const Context& context, Instant now);
   // Returns whether there is room for the call.
-  bool note_arrival(Lines& lines, net::Session& session, Urgency urgency, Instant deadline, Instant now);
+  bool note_arrival(Lines& lines, net::Session& session, Urgency urgency, bool is_passed_on, Instant deadline,
+                    Instant now);
   bool has_room_for(Lines& lines, const net::Session& session, Urgency urgency) const;
   const net::Response* turn_away(Lines& lines, net::Session& channel, const net::Request& request);
   void hold_back(Lines& lines, net::Restraints& channel, Urgency urgency, bool is_refused, Instant deadline,
@@ -137,6 +138,7 @@ class CallQueue {
   Duration owed_to_ordinary_{};
   Instant slice_end_;
   Instant last_sent_;
+  Instant last_passed_arrival_;
   bool has_unsent_matching_ = false;
 };
 

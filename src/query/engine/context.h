@@ -45,6 +45,8 @@ struct Context : Terms {
   bool is_gathered = false;
   // A part of a large batch. However small, it waits with the large calls, so that a burst holds up no single call.
   bool is_part = false;
+  // Another node has admitted it, and waits for the answer on behalf of its own caller.
+  bool is_passed_on = false;
   // It has moved to a thread for large calls.
   bool is_large = false;
   Urgency urgency = Urgency::kOrdinary;
