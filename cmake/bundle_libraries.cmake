@@ -11,6 +11,10 @@ foreach(library IN LISTS libraries)
        RENAME ${package})
 endforeach()
 
+# It is part of the program.
+file(INSTALL /usr/share/doc/libprotobuf-dev/copyright DESTINATION ${CMAKE_INSTALL_PREFIX}/share/doc/kestrel/licenses
+     RENAME libprotobuf)
+
 set(bin $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/bin)
 file(MAKE_DIRECTORY ${bin})
 file(CREATE_LINK ../${home}/kestrel ${bin}/kestrel SYMBOLIC)

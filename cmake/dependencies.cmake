@@ -2,6 +2,10 @@
 find_package(Threads REQUIRED)
 find_package(Boost 1.74 REQUIRED CONFIG)
 find_package(Protobuf REQUIRED)
+# Every call runs through its code, which as an archive shares the program's huge pages.
+find_library(protobuf_archive libprotobuf.a REQUIRED)
+set_target_properties(protobuf::libprotobuf PROPERTIES IMPORTED_LOCATION ${protobuf_archive}
+                      IMPORTED_LOCATION_RELEASE ${protobuf_archive})
 find_package(TBB REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)

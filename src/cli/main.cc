@@ -1,5 +1,6 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <csignal>
@@ -11,6 +12,9 @@
 #include "base/printable.h"
 #include "base/text.h"
 #include "cli/command.h"
+
+// The linker's names for where the program begins, and where its code ends.
+extern "C" char __executable_start, etext;  // NOLINT(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace kestrel::cli {
 namespace {
@@ -96,6 +100,8 @@ int run(int argc, char** argv) {
 }  // namespace kestrel::cli
 
 int main(int argc, char** argv) {
+  // Only a hint, for code that is not in the page cache yet. See this folder's CMakeLists.txt.
+  madvise(&__executable_start, &etext - &__executable_start, MADV_HUGEPAGE);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("kestrel"));
   try {
