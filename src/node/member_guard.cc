@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include "net/base64.h"
+#include "query/stretched_key.h"
 #include "store/membership.h"
 #include "store/wire.h"
 
@@ -18,17 +19,30 @@ constexpr Duration kProofTimeout = 3s;
 
 unsigned char* bytes_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
+// It covers the URL, so that a stranger cannot pass the question on to a real node.
+std::string sign(std::string_view key, std::string_view purpose, std::string_view nonce, std::string_view url) {
+  std::string message = fmt::format("{} {} {}", purpose, net::to_base64(nonce), url);
+  std::string signature(SHA256_DIGEST_LENGTH, '\0');
+  KESTREL_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes_of(message), message.size(),
+                     bytes_of(signature), nullptr) != nullptr);
+  return signature;
+}
+
 class MemberGuard : public std::enable_shared_from_this<MemberGuard> {
  public:
-  explicit MemberGuard(MemberGuardOptions options) : options_(std::move(options)) {}
+  explicit MemberGuard(MemberGuardOptions options) : options_(std::move(options)) {
+    query::stretch_secret(options_.credentials.token, "kestrel new node", {bytes_of(key_), key_.size()});
+  }
 
+  // A member of 0.10.0 signs with the secret itself. Answering in kind gives it no more than it has shown.
   void prove(net::Exchange& exchange) const {
     const std::string_view body = exchange.request().body;
     const std::string_view nonce = body.substr(0, kNonceBytes);
-    if (!net::is_token(body.substr(nonce.size()), sign("ask", nonce, options_.own_url))) {
-      return exchange.fail({Code::kPermissionDenied, "this node has another URL or another secret"});
+    for (const std::string_view key : {std::string_view{key_}, std::string_view{options_.credentials.token}}) {
+      if (net::is_token(body.substr(nonce.size()), sign(key, "ask", nonce, options_.own_url)))
+        return exchange.respond({.body = sign(key, "answer", nonce, options_.own_url)});
     }
-    exchange.respond({.body = sign("answer", nonce, options_.own_url)});
+    exchange.fail({Code::kPermissionDenied, "this node has another URL or another secret"});
   }
 
   void check(const net::ExchangePtr& exchange, const std::vector<std::string>& named, const net::Router::Route& usual) {
@@ -44,16 +58,6 @@ class MemberGuard : public std::enable_shared_from_this<MemberGuard> {
   }
 
  private:
-  // It covers the URL, so that a stranger cannot pass the question on to a real node.
-  std::string sign(std::string_view purpose, std::string_view nonce, std::string_view url) const {
-    const std::string& secret = options_.credentials.token;
-    std::string message = fmt::format("{} {} {}", purpose, net::to_base64(nonce), url);
-    std::string signature(SHA256_DIGEST_LENGTH, '\0');
-    KESTREL_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), bytes_of(message), message.size(),
-                       bytes_of(signature), nullptr) != nullptr);
-    return signature;
-  }
-
   Result<> check_private(const std::string& url) const {
     const net::Address address = value_or_fail(net::Address::parse(url));
     if (!options_.credentials.needs_tls || address.tls || address.is_loopback()) return {};
@@ -67,20 +71,26 @@ class MemberGuard : public std::enable_shared_from_this<MemberGuard> {
     urls.pop_back();
     std::string nonce(kNonceBytes, '\0');
     KESTREL_CHECK(RAND_bytes(bytes_of(nonce), kNonceBytes) == 1);
-    net::Request request{.target = std::string{kProvePath}, .body = nonce + sign("ask", nonce, url), .anonymous = true};
+    net::Request request{
+        .target = std::string{kProvePath}, .body = nonce + sign(key_, "ask", nonce, url), .anonymous = true};
     auto judge = [self = shared_from_this(), exchange, urls, usual, url, nonce](const Result<net::Response>& response) {
       if (!response) return exchange->fail({Code::kUnavailable, response.error().message});
-      if (net::is_token(response->body, self->sign("answer", nonce, url)))
+      if (net::is_token(response->body, sign(self->key_, "answer", nonce, url)))
         return self->demand_proofs(exchange, urls, usual);
       const bool is_busy = response->status == 429 || response->status == 503;
       exchange->fail(
           {is_busy ? Code::kUnavailable : Code::kInvalidArgument,
-           fmt::format("{} has not shown that it is an ingest node with that URL and this cluster's secret", url)});
+           fmt::format(
+               "{} has not shown that it is an ingest node of 0.11.0 or later, with that URL and this cluster's "
+               "secret",
+               url)});
     };
     exchange->loop().send(url, std::move(request), kProofTimeout, net::Lane::kAlone, std::move(judge));
   }
 
   const MemberGuardOptions options_;
+  // Whoever names a URL sees a signature, which must not make guesses of the secret cheap.
+  std::string key_ = std::string(SHA256_DIGEST_LENGTH, '\0');
 };
 
 template <typename In, typename Out, typename Named>
@@ -91,7 +101,8 @@ void guard_call(net::Router& router, const net::Method<In, Out>& method, const s
     if (const Result<> decoded = exchange->decode(request); !decoded) return exchange->fail(decoded.error());
     guard->check(exchange, {urls_in(request).begin(), urls_in(request).end()}, usual);
   };
-  router.divert(method.path, [](const net::Exchange&) { return true; }, check);
+  router.divert(
+      method.path, [](const net::Exchange&) { return true; }, check);
 }
 
 }  // namespace
@@ -99,8 +110,10 @@ void guard_call(net::Router& router, const net::Method<In, Out>& method, const s
 void guard_members(net::Router& router, MemberGuardOptions options) {
   const auto guard = std::make_shared<MemberGuard>(std::move(options));
   router.handle("POST", kProvePath, net::Access::kOpen, [guard](const auto& exchange) { guard->prove(*exchange); });
-  guard_call(router, store::wire::kInit, guard, [](const auto& request) -> auto& { return request.members(); });
-  guard_call(router, store::wire::kChangeMembers, guard, [](const auto& request) -> auto& { return request.urls(); });
+  guard_call(
+      router, store::wire::kInit, guard, [](const auto& request) -> auto& { return request.members(); });
+  guard_call(
+      router, store::wire::kChangeMembers, guard, [](const auto& request) -> auto& { return request.urls(); });
 }
 
 }  // namespace kestrel::node

@@ -1,5 +1,11 @@
 #include "node/member_guard.h"
 
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <future>
+
+#include "net/base64.h"
 #include "net/echo_server.h"
 #include "store/wire.h"
 
@@ -64,6 +70,44 @@ TEST(MemberGuard, AStrangerGetsNoSecretAndCannotPassTheQuestionOn) {
   });
   EXPECT_THAT(node.name(stranger.start()), FailsWith(Code::kInvalidArgument, "has not shown"));
   EXPECT_EQ(asked, 2);
+}
+
+// What a node of 0.10.0 sends, and what a guess of the secret could be tested against at little cost.
+std::string signed_by_the_secret(std::string_view purpose, std::string_view nonce, std::string_view url) {
+  constexpr std::string_view kSecret = "secret";
+  const std::string message = fmt::format("{} {} {}", purpose, net::to_base64(nonce), url);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> signature{};
+  HMAC(EVP_sha256(), kSecret.data(), kSecret.size(), reinterpret_cast<const unsigned char*>(message.data()),
+       message.size(), signature.data(), nullptr);
+  return {signature.begin(), signature.end()};
+}
+
+TEST(MemberGuard, AStrangerGetsNoSignatureByTheSecretItself) {
+  const Guarded node{"secret"};
+  std::atomic<int> asked = 0;
+  net::EchoServer stranger;
+  stranger.router.handle("POST", "/*", net::Access::kOpen, [&](const net::ExchangePtr& exchange) {
+    const std::string_view body = exchange->request().body;
+    ++asked;
+    EXPECT_NE(body.substr(16), signed_by_the_secret("ask", body.substr(0, 16), stranger.server.url()));
+    exchange->respond({});
+  });
+  EXPECT_FALSE(node.name(stranger.start()));
+  EXPECT_EQ(asked, 2);
+}
+
+TEST(MemberGuard, AMemberOfTheLastReleaseMayAddThisNode) {
+  const Guarded node{"secret"};
+  const std::string nonce(16, 'n');
+  std::promise<std::string> answer;
+  const net::LoopThread member{"member"};
+  member.loop().post([&] {
+    member.loop().send(
+        node.url,
+        {.target = "/kestrel.node.Members/Prove", .body = nonce + signed_by_the_secret("ask", nonce, node.url)},
+        kPatience, net::Lane::kQuick, [&](const Result<net::Response>& got) { answer.set_value(got.value().body); });
+  });
+  EXPECT_EQ(answer.get_future().get(), signed_by_the_secret("answer", nonce, node.url));
 }
 
 TEST(MemberGuard, APlainUrlBeyondLoopbackIsRefused) {
