@@ -30,8 +30,9 @@ std::string host_name() {
 
 CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help,
                          Duration most = 24h * 100) {
-  return app.add_option_function<double>(
-                name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
+  return app
+      .add_option_function<double>(
+          name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
       ->check(between(0.1, to_seconds(most)).description(fmt::format("0.1 to {}", to_seconds(most))))
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }
@@ -58,8 +59,8 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
   // It also lets a query node keep its vote, so that its leases outlast a loss of the ingest nodes just after a
-  // restart. The units and the chart give those none, as a machine that is rolled back with it could turn answers back.
-  // Give one where that never happens. See journal/lasting-votes.md.
+  // restart. A machine that is rolled back with it could turn answers back, so the units and the chart keep a query
+  // node's in memory. Put it on a disk where that never happens. See journal/lasting-votes.md.
   app.add_option("--anchor", node.ingest.anchor,
                  "A file of the node's own on another volume, which shows if the data folder is restored")
       ->type_name("FILE");

@@ -170,6 +170,12 @@ class Chart(ContainerTest):
         times = call("Matrix", "query-token", matching)["durationsMs"]
         self.assertGreater(max(times), 0)
 
+        # A query pod keeps its vote through a crash, but only in memory, which no restore brings back.
+        for pod in (pod for pod in nodes if role_of(pod) == "query"):
+            [anchor] = [volume for volume in pod["spec"]["volumes"] if volume["name"] == "anchor"]
+            self.assertEqual(anchor["emptyDir"]["medium"], "Memory")
+            self.assertTrue((self.folder / f"{pod['metadata']['name']}-anchor/node.vote").exists())
+
         # Nothing but the new pod is left to answer.
         self.kubectl("scale", "deployment", "eta-query-1", "--replicas=2")
         [added] = self.run_new_pods(1)

@@ -84,6 +84,10 @@ spec:
     {{- include "tlsVolume" $root | nindent 4 }}
   {{- if $zone }}
     - {name: data, emptyDir: {}}
+    {{- if eq $role "query" }}
+    # A query node keeps its vote through a crash only with an anchor, which must never be restored. One in memory cannot be.
+    - {name: anchor, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+    {{- end }}
   nodeSelector: {{ toJson (merge (dict "topology.kubernetes.io/zone" $zone) ($size.nodeSelector | default dict)) }}
   {{- else }}
   {{- include "acrossZones" (list $root $role "DoNotSchedule") | nindent 2 }}
@@ -113,7 +117,7 @@ spec:
         - --threads={{ $size.cores }}
         - --map=/data/first.map
         - --data=/data/node
-        {{- if not $zone }}
+        {{- if ne $role "traffic" }}
         - --anchor=/anchor/node
         {{- end }}
         # `kubectl port-forward` calls the pod's loopback.
@@ -153,7 +157,7 @@ spec:
         - {name: data, mountPath: /data}
         - {name: secrets, mountPath: /run/secrets, readOnly: true}
         {{- include "tlsMount" $root | nindent 8 }}
-        {{- if not $zone }}
+        {{- if ne $role "traffic" }}
         - {name: anchor, mountPath: /anchor}
         {{- end }}
       startupProbe: { {{- include "httpGet" (list $root "/live") }}, periodSeconds: 2, failureThreshold: 900}
