@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from itertools import chain
 
 from kestrel_client import Client, Fix, Fleet, KestrelError, MatrixCall, NavigateCall, Point, Route
 
@@ -14,6 +15,8 @@ CANDIDATES = 50
 FINISHING_S = 180
 BOARDING_MS = 30_000
 ALIGHTING_MS = 20_000
+# This many calls keep a batch within its limits.
+BATCH_CALLS = 1000
 
 log = logging.getLogger("dispatcher")
 
@@ -31,6 +34,8 @@ class Trip:
     route: Route
     # Until the drop-off, as last estimated.
     seconds_left: float
+    # From the pickup to the drop-off, as first planned.
+    planned_m: float
     has_rider: bool = False
     # Since the rider got in.
     fixes: list[Fix] = field(default_factory=list)
@@ -89,6 +94,7 @@ class Dispatcher:
 
     def run_round(self, fixes: Mapping[str, Point]) -> None:
         """Call it every 2 s, with the fixes that have come meanwhile. Each needs its `unix_ms`."""
+        fixes = {name: fix for name, fix in fixes.items() if self._is_news(name, fix)}
         for name, fix in fixes.items():
             driver = self.drivers.setdefault(name, Driver(fix))
             driver.fix = fix
@@ -100,10 +106,16 @@ class Dispatcher:
             except KestrelError as failure:
                 log.warning("left for the next round: %s", failure)
 
+    def _is_news(self, name: str, fix: Point) -> bool:
+        """Phones send fixes late, twice or with no place, and one such fix would have a whole trace refused."""
+        last_ms = self.drivers[name].fix.unix_ms if name in self.drivers else 0
+        return abs(fix.lon) <= 180 and abs(fix.lat) <= 90 and (fix.unix_ms or 0) > (last_ms or 0)
+
     def _follow_trips(self) -> None:
         trips = [(driver.fix, driver.trip) for driver in self.drivers.values() if driver.trip]
         calls = [NavigateCall(fix, trip.order.dropoff, trip.route, trip.stops) for fix, trip in trips]
-        for (_, trip), advice in zip(trips, self._client.batch(calls) if calls else []):
+        parts = (calls[first : first + BATCH_CALLS] for first in range(0, len(calls), BATCH_CALLS))
+        for (_, trip), advice in zip(trips, chain.from_iterable(map(self._client.batch, parts))):
             if isinstance(advice, KestrelError):
                 log.warning("order %d keeps its route: %s", trip.order.id, advice)
             elif advice.change_route:
@@ -124,7 +136,7 @@ class Dispatcher:
         available = {name: driver for name, driver in self.drivers.items() if driver.may_take_order}
         if not available or not self.waiting:
             return
-        orders = list(self.waiting)
+        orders = self.waiting[:BATCH_CALLS]
         candidates = [
             heapq.nsmallest(CANDIDATES, available, lambda name: metres_apart(available[name].fix, order.pickup))
             for order in orders
@@ -161,7 +173,7 @@ class Dispatcher:
                 self._refuse(order, failure.message)
             else:
                 pickup, dropoff = route.legs
-                driver.trip = Trip(order, route, dropoff.arrival)
+                driver.trip = Trip(order, route, dropoff.arrival, dropoff.distance)
                 window = dropoff.low or 0, dropoff.high or 0
                 log.info("order %d: pickup in %.0f s, drop-off in %.0f to %.0f s", order.id, pickup.arrival, *window)
             driver.next_order = None
@@ -176,7 +188,7 @@ class Dispatcher:
                 if failure.code not in ("not_found", "invalid_argument"):
                     raise
                 # The fixes were too few or off the map, so the plan has to do.
-                fare = Fare(trip.order, trip.route.legs[-1].distance, 0)
+                fare = Fare(trip.order, trip.planned_m, 0)
             self.fares.append(fare)
             self._unpriced.pop(0)
             log.info("order %d is over: %.0f m, with confidence %.2f", fare.order.id, fare.metres, fare.confidence)

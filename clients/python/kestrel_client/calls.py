@@ -87,7 +87,7 @@ def checked() -> Iterator[None]:
     """What does not fit a message is refused as a node would refuse it."""
     try:
         yield
-    except (TypeError, ValueError) as cause:
+    except (TypeError, ValueError, OverflowError) as cause:
         raise KestrelError("invalid_argument", str(cause)) from cause
 
 
@@ -107,6 +107,8 @@ def _fields_of_point(point: Point) -> dict[str, Any]:
         apart = "hint", "trail", "profile", "previous_hint", "via", "dwell_ms", "curb"
         own = fields_of(vars(point) | dict.fromkeys(apart))
         has_via = not isinstance(point.via, (list, tuple)) or len(point.via) > 0
+        if not 0 <= point.dwell_ms < 2**32:
+            raise ValueError(f"dwell_ms {point.dwell_ms} must be from 0 to a day")
         trail = [pb.Fix(**fields_of(fix)) for fix in point.trail]
         return own | {
             "hint": point.hint,
