@@ -1,12 +1,15 @@
 """Routes and Navigate with dwells, against single calls leg by leg. With no probes, times do not change."""
 
 import json
+import os
 import random
+import subprocess
 import time
 import unittest
 from itertools import accumulate
+from pathlib import Path
 
-from harness import ClusterTest, as_admin, post, run, succeed, wait_for
+from harness import KESTREL, ClusterTest, as_admin, command, get, post, run, stop, succeed, wait_for
 from trip_slots_test import BRIDGE, CLOSES, EAST, LANE, MINUTE, NEAR_PICKUP, OPENS, PICKUP, WEST, draw_town, place
 
 
@@ -206,6 +209,21 @@ class ToursInTown(TourTest):
         self.assertEqual((second["lowMs"], second["highMs"]), (route["lowMs"] + 3600_000, route["highMs"] + 3600_000))
         self.assertTrue(first["lowMs"] < first["arrivalMs"] == first["durationMs"] < first["highMs"])
 
+    def test_a_node_with_a_wrong_clock_counts_from_the_clusters(self):
+        ingest = ",".join(node["url"] for node in self.nodes if node["role"] == "ingest")
+        shifted = {"LD_PRELOAD": str(Path(KESTREL).with_name("libshifted_calendar.so"))}
+        shifted["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+        for port, hours in enumerate([-3, 24 * 400], self.port + 150):
+            url, name = f"http://127.0.0.1:{port}", f"wrong-{port}"
+            words = ["--name", name, "--map", self.map, "--data", self.folder / name, "--listen", f"127.0.0.1:{port}"]
+            env = os.environ | shifted | {"KESTREL_TEST_SHIFT_S": str(3600 * hours)}
+            node = subprocess.Popen(command("node", "--role", "query", "--ingest", ingest, *words), env=env)
+            self.addCleanup(stop, node)
+            wait_for("its own copy", lambda: "kestrel_region_busy_threads{" in get(f"{url}/metrics")[1])
+            wait_for("the node", lambda: get(f"{url}/ready")[0] == 200)
+            route = self.call("Route", {"points": [WEST, dwelling(EAST, 60), PICKUP]}, url)
+            self.assertAlmostEqual(int(route["departUnixMs"]), time.time() * 1000, delta=10 * MINUTE)
+
     def test_errors_name_the_tours_own_points(self):
         points = [WEST, dwelling(EAST, 1), WEST]
         status, reply = post(self.url, "Route", {"points": [*points, {"lon": 50, "lat": 50}]})
@@ -238,6 +256,49 @@ class ToursByOneWayLoop(TourTest):
         self.assertEqual([moved["index"] for moved in route["moved"]], [1])
         advice = self.call("Navigate", navigation(request, route))
         self.assertEqual((times(advice["current"]), times(advice["best"])), (times(route), times(route)))
+
+    def test_a_vehicle_that_is_shut_in_makes_its_stop_there_and_leaves_once_the_road_is_open(self):
+        succeed("override", "close", "works", "--way", 4, "--from", CLOSES, "--for", "2h", "--url", self.url)
+        way_out = {"points": [place(4, 3), EAST], "departUnixMs": CLOSES}
+        wait_for("the closure", lambda: post(self.url, "Route", way_out)[0] == 404)
+        start, inside = place(3, 3), dwelling(place(6, 3), 60)
+        for points in (start, inside, EAST), (WEST, dwelling(start, 60), inside | {"dwellMs": 120 * MINUTE}, EAST):
+            # The first is shut in from the start, and the second while it makes its first stop.
+            leaves = OPENS - 30 * MINUTE if len(points) == 3 else CLOSES - 40 * MINUTE
+            request, route = self.verified(*points, departUnixMs=leaves)
+            self.assertNotIn("moved", route)
+            advice = self.call("Navigate", navigation(request, route))
+            self.assertEqual((times(advice["current"]), times(advice["best"])), (times(route), times(route)))
+
+
+class ToursPastBans(TourTest):
+    """A street has a bollard at 500 m, with a way round it of 4 km. At 2,000 m a left turn off it is banned."""
+
+    query_nodes = 1
+
+    @classmethod
+    def draw_roads(cls):
+        places = [(0, 0), (5, 0), (10, 0), (20, 0), (30, 0), (0, -20), (10, -20), (20, 10), (30, 10), (20, -10)]
+        lines = []
+        for id, at in enumerate(places, 1):
+            bollard = '<tag k="barrier" v="bollard"/>' * (id == 2)
+            lines += ['<node id="{}" lon="{lon}" lat="{lat}">{}</node>'.format(id, bollard, **place(*at))]
+        ways = [([1, 2, 3], "no"), ([1, 6, 7, 3], "no"), ([3, 4], "yes"), ([4, 5, 9, 8], "yes"), ([4, 8], "yes")]
+        for id, (nodes, one_way) in enumerate([*ways, ([8, 3], "yes"), ([7, 10, 4], "yes")], 1):
+            lines += [f'<way id="{id}">', *(f'<nd ref="{node}"/>' for node in nodes)]
+            lines += [f'<tag k="highway" v="primary"/><tag k="oneway" v="{one_way}"/></way>']
+        members = [("way", 3, "from"), ("node", 4, "via"), ("way", 5, "to")]
+        lines += ['<relation id="1">', *('<member type="{}" ref="{}" role="{}"/>'.format(*one) for one in members)]
+        lines += ['<tag k="type" v="restriction"/><tag k="restriction" v="no_left_turn"/></relation>']
+        (cls.folder / "town.osm").write_text(f'<osm version="0.6">{"".join(lines)}</osm>')
+        return cls.folder / "town.osm"
+
+    def test_a_stop_takes_no_vehicle_past_a_barrier_or_a_banned_turn(self):
+        for start, halt, end in (place(4, 0), place(5, 0), place(6, 0)), (place(19, 0), place(20, 0), place(20, 1)):
+            with self.subTest(halt=halt):
+                _, tour = self.verified(start, dwelling(halt, 1), end)
+                self.assertGreater(tour["distanceM"], 1000)
+                self.assertEqual(tour["distanceM"], self.call("Route", {"points": [start, halt, end]})["distanceM"])
 
 
 if __name__ == "__main__":

@@ -238,4 +238,25 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
   return halts;
 }
 
+Snap start_after_stop(const Map& map, const MapBarriers& barriers, const SnapRule& rule, Position arrived,
+                      bool goes_straight, const Snap& own) {
+  const Position here{map.original_of(arrived.segment), arrived.offset};
+  Snap on_road{.place = pose_at(map, here).place};
+  on_road.add(goes_straight ? Position{segment_after_stop(map, arrived.segment), arrived.offset} : here);
+  if (goes_straight) return on_road;
+  if (const Position turned = turned_round(map, here); turned.segment.valid()) on_road.add(turned);
+  Snap at_junction = on_road;
+  const Pin pin{.place = on_road.place};
+  move_to_junction(map, pin, {map, pin}, at_junction);
+
+  for (const Snap& stop : {outside_gates(map, barriers, own), outside_gates(map, barriers, at_junction), on_road}) {
+    for (const Halt& halt : halts_at(map, barriers, stop, rule)) {
+      if (halt.only_arrivals.empty() ? std::ranges::count(halt.arrivals.positions(), here) > 0
+                                     : std::ranges::count(halt.only_arrivals, arrived) > 0)
+        return halt.departures;
+    }
+  }
+  return on_road;
+}
+
 }  // namespace kestrel::map

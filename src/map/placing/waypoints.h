@@ -52,4 +52,9 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
 // is still bound by it, unless that leaves it no way on. Each position of append_arrivals then has exactly one.
 std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap, const SnapRule& rule);
 
+// Where the next leg of a tour starts, for a car that has stopped at `arrived`: at the departures of its halt, as after
+// a waypoint. `own` is the stop as a start, which may lie elsewhere if barriers have moved the stop.
+Snap start_after_stop(const Map& map, const MapBarriers& barriers, const SnapRule& rule, Position arrived,
+                      bool goes_straight, const Snap& own);
+
 }  // namespace kestrel::map

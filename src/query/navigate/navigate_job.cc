@@ -174,7 +174,7 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
   weights_ = std::move(*weights);
   do {
     if (!best_->solve_here(costs, search)) return false;
-  } while (needs_freer_start());
+  } while (needs_freer_start() || needs_shut_in_stop());
   return !needs_confirming() || from_route_->solve_here(costs, search);
 }
 
@@ -183,7 +183,7 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
   Result<> solved = co_await best_->solve(regions);
-  while (solved && needs_freer_start()) solved = co_await best_->solve(regions);
+  while (solved && (needs_freer_start() || needs_shut_in_stop())) solved = co_await best_->solve(regions);
   if (!solved || !needs_confirming()) co_return solved;
   co_return co_await from_route_->solve(regions);
 }
@@ -214,6 +214,14 @@ bool NavigateJob::needs_freer_start() {
   start.add({left.segments.front(), left.start_offset});
   best_.emplace(costs_, *best_request_, rule_,
                 RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
+  return true;
+}
+
+bool NavigateJob::needs_shut_in_stop() {
+  if (best_route_ || !RouteJob::goes_on(*best_request_)) return false;
+  RouteJob::set_goes_on(*best_request_, false);
+  best_.emplace(costs_, *best_request_, rule_,
+                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
   return true;
 }
 

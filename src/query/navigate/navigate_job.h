@@ -44,6 +44,8 @@ class NavigateJob {
   // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, then just as Route would, and at
   // last from the driver's place on their own route.
   bool needs_freer_start();
+  // If there is still none, it makes `best_` anew with a tour's next stop left where the driver is shut in with it.
+  bool needs_shut_in_stop();
   // Makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   // Returns the first segment that the next call may need.

@@ -27,6 +27,7 @@ class RouteJob {
   // For a leg of a tour: says whether the vehicle goes on from the last point, which barriers then move as a waypoint.
   // Tours are split into legs before they get here, so a dwell there can stand for that.
   static void set_goes_on(Request& leg, bool goes_on) { leg.mutable_points()->rbegin()->set_dwell_ms(goes_on ? 1 : 0); }
+  static bool goes_on(const Request& leg) { return leg.points().rbegin()->dwell_ms() != 0; }
 
   RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
            const EditStart& edit_start = {});

@@ -2,36 +2,23 @@
 
 #include "closures/arrival_copies.h"
 #include "map/geometry.h"
+#include "map/placing/waypoints.h"
 #include "query/navigate/barriers_ahead.h"
 #include "query/regions/region_work.h"
 #include "query/staging/shelf.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
-namespace {
-
-// A vehicle leaves from where it stands. That is the point's own place, unless barriers moved the earlier leg's end.
-void start_where_arrived(const map::Map& map, map::Position arrived, bool goes_straight, map::Snap& start) {
-  const map::Position here{map.original_of(arrived.segment), arrived.offset};
-  if (!goes_straight && std::ranges::count(start.positions(), here) > 0) return;
-  start = {.place = map::pose_at(map, here).place};
-  if (goes_straight) {
-    start.add({map::segment_after_stop(map, arrived.segment), arrived.offset});
-    return;
-  }
-  start.add(here);
-  if (const map::Position turned = map::turned_round(map, here); turned.segment.valid()) start.add(turned);
-}
-
-}  // namespace
 
 RouteJob job_for(const Staged& staged, const FastestLeg& call) {
   const map::Map& map = staged.costs.map().of(profile_in(call.route));
+  const map::SnapRule& rule = snapshot::snap_rule_of(staged.snapshot->manifest);
   const auto edit = [&](map::Snap& start) {
-    if (call.arrived)
-      start_where_arrived(map, closures::on_map(map, *call.arrived), call.route.continue_straight(), start);
+    if (!call.arrived) return;
+    start = map::start_after_stop(map, staged.costs.barriers, rule, closures::on_map(map, *call.arrived),
+                                  call.route.continue_straight(), start);
   };
-  RouteJob job{staged.costs, call.route, snapshot::snap_rule_of(staged.snapshot->manifest), {.snapped = edit}};
+  RouteJob job{staged.costs, call.route, rule, {.snapped = edit}};
   job.tell_shut_ways_of(staged);
   return job;
 }

@@ -21,6 +21,21 @@ Solved<Out> failure_of(const auto& solved) {
   return solved ? Solved<Out>{tl::in_place, error_of(*solved)} : Solved<Out>{tl::unexpect, solved.error()};
 }
 
+// This node's clock may be wrong by any amount, and would then pick the slots of other hours. So it counts only if it
+// lies between the making of the newest seal and what that seal's age makes of the cluster's calendar.
+int64_t calendar_now_ms(const snapshot::Snapshot& snapshot, Instant now) {
+  const int64_t own_ms = unix_now_ms();
+  int64_t made_ms = 0, by_age_ms = own_ms;
+  for (const RegionId region : snapshot.freshness.ids()) {
+    const snapshot::pb::Seal& seal = snapshot.seal(region);
+    const snapshot::Freshness& freshness = snapshot.freshness[region];
+    if (seal.made_unix_ms() <= made_ms || freshness.clocks_disagree || !freshness.complete_as_of) continue;
+    made_ms = seal.made_unix_ms();
+    by_age_ms = made_ms + to_ms(now - *freshness.complete_as_of);
+  }
+  return own_ms >= made_ms && own_ms <= by_age_ms + to_ms(1s) ? own_ms : by_age_ms;
+}
+
 // The legs of one tour under one snapshot. Borrows its arguments.
 class Itinerary {
  public:
@@ -30,7 +45,8 @@ class Itinerary {
         request_(request),
         tools_(tools),
         context_(context),
-        start_ms_(request.depart_unix_ms() != 0 ? request.depart_unix_ms() : unix_now_ms()) {}
+        start_ms_(request.depart_unix_ms() != 0 ? request.depart_unix_ms()
+                                                : calendar_now_ms(*staged->snapshot, tools.scope.now())) {}
 
   // As a request has it. A vehicle that leaves at once does so under the live metric.
   int64_t first_departure() const {
@@ -60,6 +76,22 @@ class Itinerary {
     co_return co_await attempt.solve();
   }
 
+  // The way of arriving was chosen without regard to this leg, so it must not be what makes the tour impossible. Nor
+  // must moving the next stop out of streets that the vehicle is itself shut in, as they may open during that stop.
+  net::Task<Solved<v1::RouteResponse>> find(FastestLeg call) const {
+    for (;;) {
+      Solved<v1::RouteResponse> found = co_await answer(call);
+      if (!found || *found || found->error().code != Code::kNotFound) co_return found;
+      if (call.route.continue_straight()) {
+        call.route.set_continue_straight(false);
+      } else if (RouteJob::goes_on(call.route)) {
+        RouteJob::set_goes_on(call.route, false);
+      } else {
+        co_return found;
+      }
+    }
+  }
+
   // Takes the route of the first leg, and adds the others. `cited` is the first one's too, and gets their ages.
   net::Task<Solved<void>> complete(v1::RouteResponse& whole, v1::Snapshot& cited) const {
     whole.set_depart_unix_ms(start_ms_);
@@ -69,12 +101,7 @@ class Itinerary {
       const int64_t leaves_ms = leaves_after(whole.legs(leg - 1), leg);
       FastestLeg call = fastest_leg(leg, start_ms_ + leaves_ms);
       call.arrived = client::position_of(whole.legs(leg - 1).end());
-      Solved<v1::RouteResponse> found = co_await answer(call);
-      // The way of arriving was chosen without regard to this leg, so it must not be what makes the tour impossible.
-      if (found && !*found && found->error().code == Code::kNotFound && call.route.continue_straight()) {
-        call.route.set_continue_straight(false);
-        found = co_await answer(call);
-      }
+      Solved<v1::RouteResponse> found = co_await find(std::move(call));
       if (!found) co_return failure_of<void>(found);
       if (!*found) co_return Solved<void>{tl::in_place, tl::unexpected{as_error_of_tour(found->error(), leg)}};
       v1::RouteResponse& own = **found;
@@ -204,8 +231,7 @@ bool should_change(const v1::NavigateRequest& request, const v1::NavigateRespons
 template <>
 net::Task<Result<Result<v1::RouteResponse>>> Tour<v1::RouteRequest>::solve() {
   const Itinerary itinerary{staged_, *request_, tools_, context_};
-  const FastestLeg first = itinerary.fastest_leg(0, itinerary.first_departure());
-  Solved<Out> solved = co_await itinerary.answer(first);
+  Solved<Out> solved = co_await itinerary.find(itinerary.fastest_leg(0, itinerary.first_departure()));
   if (!has_answer(solved)) co_return solved;
   Out& route = **solved;
   const Solved<void> completed = co_await itinerary.complete(route, *route.mutable_snapshot());

@@ -62,16 +62,10 @@ Positions arrivals_to_go_on(const map::Map& map, const v1::Point& point, const m
 
 Positions departures_after(const map::Map& map, map::Position arrived, bool goes_straight, const v1::Point& point,
                            const map::SnapRule& rule, const map::MapBarriers& barriers) {
-  const SegmentId segment = closures::on_map(map, arrived.segment);
-  const map::Position here{map.original_of(segment), arrived.offset}, turned = map::turned_round(map, here);
   map::Pin pin = pin_of(map, point, rule);
   pin.starts_under = &barriers;
-  map::Snap snap = map::snap(map, pin);
-  if (goes_straight || std::ranges::count(snap.positions(), here) == 0) {
-    snap = {.place = map::pose_at(map, here).place};
-    snap.add(goes_straight ? map::Position{map::segment_after_stop(map, segment), arrived.offset} : here);
-    if (!goes_straight && turned.segment.valid()) snap.add(turned);
-  }
+  map::Snap snap =
+      map::start_after_stop(map, barriers, rule, closures::on_map(map, arrived), goes_straight, map::snap(map, pin));
   if (pin.is_car()) map::bind_to_restriction(map, barriers, pin, snap);
   closures::start_clear_of(map, barriers, pin, snap);
   return departures_of(snap);

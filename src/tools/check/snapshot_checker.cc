@@ -121,13 +121,17 @@ Result<Coverage> SnapshotChecker::check_tour(const Under& under, const sim::pb::
     const int64_t departure = leaves_at_once ? request.depart_unix_ms() : answer.depart_unix_ms() + arrival_ms;
     sim::pb::RecordLine alone = leg_of_tour(call, index, first, departure);
     Result<Coverage> own = check(under, alone);
-    if (!own && request.continue_straight()) {
-      // The vehicle turns round if it has no route otherwise.
+    const auto check_if_no_route = [&](auto relax) {
       sim::pb::RecordLine not_found = alone;
       not_found.mutable_route()->clear_answer();
-      alone.mutable_route()->mutable_request()->clear_continue_straight();
-      if (check(under, not_found)) own = check(under, alone);
-    }
+      if (!check(under, not_found)) return;
+      relax(*alone.mutable_route());
+      own = check(under, alone);
+    };
+    // With no route otherwise, the vehicle turns round, and at last makes its stop where it is shut in.
+    if (!own && request.continue_straight())
+      check_if_no_route([](auto& route) { route.mutable_request()->clear_continue_straight(); });
+    if (!own && alone.route().goes_on()) check_if_no_route([](auto& route) { route.clear_goes_on(); });
     if (!own) return error(own.error().code, "the leg from points[{}]: {}", index, own.error().message);
     all = {all.pairs + own->pairs, 0, all.crosses_regions || own->crosses_regions};
     first += static_cast<int>(leg.segment_count());
