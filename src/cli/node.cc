@@ -30,9 +30,8 @@ std::string host_name() {
 
 CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& duration, const std::string& help,
                          Duration most = 24h * 100) {
-  return app
-      .add_option_function<double>(
-          name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
+  return app.add_option_function<double>(
+                name, [&duration](double seconds) { duration = from_seconds(seconds); }, help)
       ->check(between(0.1, to_seconds(most)).description(fmt::format("0.1 to {}", to_seconds(most))))
       ->default_str(fmt::format("{}", to_seconds(duration)));
 }

@@ -101,8 +101,7 @@ void guard_call(net::Router& router, const net::Method<In, Out>& method, const s
     if (const Result<> decoded = exchange->decode(request); !decoded) return exchange->fail(decoded.error());
     guard->check(exchange, {urls_in(request).begin(), urls_in(request).end()}, usual);
   };
-  router.divert(
-      method.path, [](const net::Exchange&) { return true; }, check);
+  router.divert(method.path, [](const net::Exchange&) { return true; }, check);
 }
 
 }  // namespace
@@ -110,10 +109,8 @@ void guard_call(net::Router& router, const net::Method<In, Out>& method, const s
 void guard_members(net::Router& router, MemberGuardOptions options) {
   const auto guard = std::make_shared<MemberGuard>(std::move(options));
   router.handle("POST", kProvePath, net::Access::kOpen, [guard](const auto& exchange) { guard->prove(*exchange); });
-  guard_call(
-      router, store::wire::kInit, guard, [](const auto& request) -> auto& { return request.members(); });
-  guard_call(
-      router, store::wire::kChangeMembers, guard, [](const auto& request) -> auto& { return request.urls(); });
+  guard_call(router, store::wire::kInit, guard, [](const auto& request) -> auto& { return request.members(); });
+  guard_call(router, store::wire::kChangeMembers, guard, [](const auto& request) -> auto& { return request.urls(); });
 }
 
 }  // namespace kestrel::node
