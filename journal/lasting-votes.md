@@ -60,8 +60,13 @@ On real processes it took a few steps. A query node with no anchor said farewell
 |---|---|---|
 | Ingest | Yes | Its anchor, or a peer that saw it get further, as the promises assume anyway. The store then rebuilds, which ends the life |
 | Any, with `--cautious-restart` | No | That option allows a machine to be rolled back with its anchor. The store waits for its peers then, but need not rebuild, so the life would go on |
-| Query, with an anchor | Yes | The anchor, which the manual says never to restore. Only `kestrel up` gives one by default |
-| Query, with none | No | Nothing. The systemd units gave each an anchor on the root volume, which an image takes along, and now give none. The chart never did |
+| Query, with an anchor on a disk | Yes | The anchor, which the manual says never to restore. `kestrel up` gives one |
+| Query, with an anchor in memory | Through a crash, but not a reboot | Any restore of a disk takes a reboot, which erases the anchor. The systemd units and the chart give one |
+| Query, with none | No | Nothing |
+
+The units first gave each query node an anchor on the root volume, and the chart's could lie in a plain `emptyDir`. Both go back with an image of the machine, and a claim may be restored too.
+So they now keep it in `/run`, and in an `emptyDir` with `medium: Memory`. Only a snapshot of the machine's memory brings that back, which is a clone of a running node, and the promises rule that out already.
+A vote so outlasts the commonest restart, after a crash or a kill for memory. After a power cut the node begins a new life, as before.
 
 A query node cannot keep its vote safely with no anchor. One that lost power before its farewell and one that was rolled back to that moment have the same disk. They get the same messages too, while the node that heard the farewell is away.
 If the first resumes, so does the second. Then nobody may act on a farewell, and replacing all query nodes would stop snapshots for a minute, which is a routine operation. Letting only a majority's record of it count was weighed on paper.

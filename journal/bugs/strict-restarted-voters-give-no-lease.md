@@ -1,6 +1,6 @@
 # Query nodes that have just restarted give each other no lease
 
-Status: fixed by [votes that outlast a restart](../lasting-votes.md) for query nodes that have an anchor. For others it [stays, to keep a restore safe](../lasting-votes.md#restored-machines). Found by a tester (a model) in the check of the promises: seed 93000 breaks L7, B11 and R5.
+Status: fixed by [votes that outlast a restart](../lasting-votes.md) for query nodes whose anchor outlasts the restart. The units and the chart keep it in memory, so after a reboot it [stays, to keep a restore safe](../lasting-votes.md#restored-machines). Found by a tester (a model) in the check of the promises: seed 93000 breaks L7, B11 and R5.
 
 **Seen.** Every node was killed, and 2 to 3 s after their start the ingest nodes were lost. All query nodes ran, and some calls with no floor were answered. From 2 s later, all were refused until the ingest nodes were back. L7 promises a minute.
 

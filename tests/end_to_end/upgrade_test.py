@@ -84,6 +84,16 @@ class OldAnswers(OldCluster):
         self.start("answers_of_0.3.0.tar.xz")
         verdict = self.tool("verify", "--map", self.folder / "first.map", "--record", self.folder / "record", "--json")
         self.assertEqual(json.loads(verdict), self.facts["verdict"])
+        self.check_archive()
+
+    def test_the_archives_of_versions_2_and_3_explain_their_answers_too(self):
+        """Each is of a town with simulated traffic and a closed box, and comes with times that its release answered."""
+        for release in "0.5.0", "0.8.0":
+            with self.subTest(release):
+                self.unpack(f"archive_of_{release}.tar.xz")
+                self.check_archive()
+
+    def check_archive(self):
         for trip in self.facts["trips"]:
             ends = ["--from", json.dumps(trip["from"]), "--to", json.dumps(trip["to"])]
             done = run("explain", trip["snapshot"], "--archive", self.folder / "archive", *ends, "--json")
