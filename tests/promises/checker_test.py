@@ -580,6 +580,13 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(t0=t0, leads=leads):
                 self.assertEqual(Story().step(t0, 445, leads).change("expired", value=32).broken(), broken)
 
+    def test_a_run_means_nothing_if_calls_fail_for_most_of_its_time_however_few_they_are(self):
+        for times, broken in ([700] * 100, set()), (range(700, 720), {"check"}):
+            story = Story().fault("power", 699, 730, down=INGEST + QUERY)
+            for t in times:
+                story.add("", "look", t, status=0)
+            self.assertEqual(story.broken(), broken)
+
     def test_a_longer_period_must_be_seen_and_kept(self):
         for gap, broken in (15, set()), (18, {"N8"}), (5, {"check"}):
             self.assertEqual(Story().rest(gap).broken_by(longer_period), broken)

@@ -1,6 +1,8 @@
 """The promises that calls and commands succeed, each under its own conditions, and fail in the documented ways."""
 import bisect
+import collections
 import math
+import statistics
 
 from judge import ONSET, QUERIES, RECOVERY, REPLIES
 from rules.traffic import JAMMED
@@ -237,6 +239,14 @@ def operations(judge):
         judge.holds("L12", all("planted-driver" in line for line in x.lines), x, "it reported a bug")
 
 
+def share_answered(calls):
+    """Each second weighs the same, as clients that retry pile up in an outage, and would outweigh the rest of a run."""
+    by_second = collections.defaultdict(list)
+    for x in calls:
+        by_second[int(x.t0)].append(x.status == 200)
+    return statistics.fmean(map(statistics.fmean, by_second.values())) if calls else 0
+
+
 def meaningful(judge):
     """The checks on the check: a run in which nothing happened would pass all the other rules."""
     record, whole = judge.record, judge.record.events["begin"][0]
@@ -254,8 +264,8 @@ def meaningful(judge):
     is_asked["borrowed"] = record.run.trips and world.get("has_profiles")
     is_asked["foreseen"] = world.get("has_profiles")
     for kind in [kind for kind in (*QUERIES, "push") if is_asked.get(kind, True)]:
-        good, calls = sum(x.status == 200 for x in record.events[kind]), len(record.events[kind])
-        judge.holds("check", good > calls / 4, whole, f"only {good} of {calls} of the kind {kind} succeeded")
+        share = share_answered(record.events[kind])
+        judge.holds("check", share > 1 / 3, whole, f"only {share:.0%} of the kind {kind} succeeded")
     before = [x.ms >= JAMMED for x in judge.answers if x.before]
     judge.holds(
         "check", sum(before) <= len(before) / 10, whole, f"{sum(before)} streets were jammed before their batch"
