@@ -568,6 +568,7 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(story(637).broken(), {"O1"})
         self.assertEqual(story(637).change("lapse 637", age=15_000).broken(), set())
         self.assertEqual(story(641).change("lapse 641", **MARKED).broken(), {"O1"})
+        self.assertEqual(story(641).change("lapse 641", age=280_000, **MARKED).broken(), {"O1"})
         self.assertEqual(story(660).fault("power", 614, 616, down=INGEST).broken(), set())
 
     def test_a_step_delays_the_end_only_of_an_override_that_was_set_during_it(self):

@@ -7,14 +7,18 @@ from judge import ONSET, Highest
 PERIOD = 5
 
 
-def may_have_ended(judge, change, look):
-    """Whether the calendar can have been past the override's end when the look's snapshot was made."""
+def may_have_ended(judge, change, look, made_after=None):
+    """Whether the calendar can have been past the override's end when the look's snapshot was made.
+
+    Unless `made_after` says so, that snapshot is taken to be as old as the look's age allows.
+    """
     set_by = change.t1 if change.status == 200 else look.t1
     end = change.t0 + judge.leads(change.t0, set_by)[0] + change.lasts - 1
     if end < look.t1:
         return True
-    # A marked answer's age is only a lower bound.
-    made_after = change.t0 if look.degraded and not judge.at(look).calm else look.t0 - look.age / 1000 - PERIOD
+    if made_after is None:
+        # A marked answer's age is only a lower bound.
+        made_after = change.t0 if look.degraded and not judge.at(look).calm else look.t0 - look.age / 1000 - PERIOD
     for step, lead in judge.steps:
         felt_until = step.t1 + ONSET
         if step.t0 <= look.t1 and change.t0 <= felt_until and end < min(felt_until, look.t1) + lead:
@@ -92,6 +96,9 @@ def overrides(judge):
             if (c := by_step.get(step)) and judge.at(x).calm:
                 # One that was set while the calendar was ahead has a later end.
                 end = c.t1 + judge.leads(c.t0, c.t1)[1] + c.lasts
+                if x.value == "free" != c.value:
+                    has_ended = may_have_ended(judge, c, x, made_after=x.t0 - 10)
+                    judge.timely("O1", has_ended, x, "it has not returned, though the clocks are right", ample=True)
                 if x.t0 > end + 10:
                     judge.timely("O6", x.value == "free", x, f"it ended {x.t0 - end:.1f} s before")
             if due and due.step == step and x.map != looks[0].map:
