@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <fstream>
 
+#include "base/memory.h"
 #include "base/remove_file.h"
 #include "map/map_file.h"
 #include "map/paging/pager.h"
@@ -17,6 +19,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kSharePeriod = 5s;
 constexpr Duration kSweepPeriod = 5min;
+constexpr Duration kReadBackPeriod = 250ms;
+constexpr uint64_t kReadBackBytes = 32 << 20;
+// In one such period.
+constexpr int64_t kFewDiskFaults = 5;
 
 // The kernel may then drop the pages at no cost to anyone. They come back from the file when they are read.
 void leave_memory(const map::Map& map) {
@@ -147,11 +153,23 @@ std::shared_ptr<const map::PageStore> LargeMaps::better_store(const std::string&
   return store;
 }
 
+// While the held pages do not all fit, reading more of them would push out those that are in use.
+bool LargeMaps::should_read_back(const map::Library& library) {
+  if (!is_due(read_back_at_, kReadBackPeriod)) return false;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  if (usage.ru_majflt - std::exchange(disk_faults_, usage.ru_majflt) <= kFewDiskFaults) return false;
+  const MemoryUse use = memory_use();
+  const uint64_t held = status_of_maps(library).held_bytes;
+  return held < use.available && held + use.allocated < use.limit;
+}
+
 void LargeMaps::tend(const map::Library& library, const cluster::ViewPtr& view, const std::string& node_name) {
   if (!in_parts_ || view->empty()) return;
   sources_->set_view(view);
   const bool shares = is_due(shared_at_, kSharePeriod);
   const bool sweeps = is_due(swept_at_, kSweepPeriod);
+  const bool reads_back = should_read_back(library);
   for (const std::string& id : library.ids()) {
     const Result<map::Map> map = library.find(id);
     map::Pager* const pager = map ? map->pager() : nullptr;
@@ -160,6 +178,7 @@ void LargeMaps::tend(const map::Library& library, const cluster::ViewPtr& view, 
     pager->hold_only(*map, view->places(key) ? view->regions_of(node_name, key) : std::vector<RegionId>{});
     if (const auto store = shares ? better_store(id) : nullptr) pager->file().move_to(store);
     if (sweeps) pager->file().sweep();
+    if (reads_back) pager->file().read_back(kReadBackBytes);
   }
 }
 
@@ -173,6 +192,7 @@ map::PagedFile::Status status_of_maps(const map::Library& library) {
                                            : map::PagedFile::Status{.present_bytes = map->file_bytes().size()};
     all.present_bytes += one.present_bytes;
     all.unstored_bytes += one.unstored_bytes;
+    all.held_bytes += one.held_bytes;
     all.faults += one.faults;
     if (all.problem.empty()) all.problem = one.problem;
   }

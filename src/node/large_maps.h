@@ -43,7 +43,8 @@ class LargeMaps {
   // Removes the index and the parts.
   void remove(const std::string& map_id);
 
-  // Holds the node's regions, lets go of the rest in time, and keeps to the neighbours' files. For one thread.
+  // Holds the node's regions, reads back what has been evicted of them, lets go of the rest in time, and keeps to the
+  // neighbours' files. For one thread.
   void tend(const map::Library& library, const cluster::ViewPtr& view, const std::string& node_name);
 
  private:
@@ -52,6 +53,8 @@ class LargeMaps {
   // Null if the best file is the one that it gave last.
   std::shared_ptr<const map::PageStore> better_store(const std::string& map_id);
 
+  bool should_read_back(const map::Library& library);
+
   const std::filesystem::path folder_;
   const uint64_t whole_bytes_;
   const bool in_parts_;
@@ -59,6 +62,8 @@ class LargeMaps {
   const std::shared_ptr<PageSources> sources_;
   Instant shared_at_ = BootClock::now();
   Instant swept_at_ = BootClock::now();
+  Instant read_back_at_ = BootClock::now();
+  int64_t disk_faults_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const std::string>> indexes_;
   std::map<std::string, uint64_t> store_inodes_;

@@ -148,7 +148,7 @@ TEST_F(PagedFileTest, DropsAnIdlePageThatWasReadUnaskedByAThreadThatMayWaitAgain
   }}.join();
 }
 
-TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAlone) {
+TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAloneUntilItsRunIsReadBack) {
   PagedFile file = open(store());
   file.hold(std::vector<bool>(kPages, true));
   ASSERT_EQ(file.bytes(), truth_);
@@ -168,6 +168,13 @@ TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAlone) {
   const int64_t before = cached_bytes();
   EXPECT_EQ(file.bytes()[5 * kPageBytes], truth_[5 * kPageBytes]);
   EXPECT_LE(cached_bytes() - before, int64_t{kPageBytes});
+
+  // A file system in memory drops nothing.
+  const int64_t expected = std::max<int64_t>(before, PageStore::kHugePageBytes);
+  file.read_back(UINT64_MAX);
+  for (int waits = 0; waits < 10'000 && cached_bytes() < expected; ++waits) std::this_thread::sleep_for(1ms);
+  EXPECT_GE(cached_bytes(), expected);
+  EXPECT_LE(cached_bytes(), before + int64_t{PageStore::kHugePageBytes});
 }
 
 TEST_F(PagedFileTest, ReadsRightWhilePagesAreSweptAndMoved) {

@@ -1,6 +1,7 @@
 #include "map/paging/paged_file.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -269,6 +270,28 @@ void PagedFile::sweep() {
     page.is_busy = false;
   }
   sem_post(&urgent_.news);  // Workers have passed over the pages that were busy.
+}
+
+void PagedFile::read_back(uint64_t most_bytes) {
+  // The kernel reads no more for one piece of advice than the disk's read-ahead, which is at least this by default.
+  constexpr uint64_t kAdvisedBytes = 128 << 10;
+  const uint32_t step = std::max<uint32_t>(1, kRunBytes / page_bytes_), runs = (pages_.size() + step - 1) / step;
+  const uint64_t small_page = getpagesize();
+  std::vector<unsigned char> is_cached;
+  for (uint64_t seen = 0, read = 0; seen < runs && read < most_bytes; ++seen) {
+    const uint32_t first = next_to_read_back_++ % runs * step, end = std::min<uint32_t>(first + step, pages_.size());
+    for (Run run{first, first}; run.first < end; run.first = ++run.end) {
+      while (run.end < end && holds(run.end)) ++run.end;
+      const auto [offset, size] = extent_of(run);
+      is_cached.resize((size + small_page - 1) / small_page);
+      if (size == 0 || mincore(start_.get() + offset, size, is_cached.data()) != 0) continue;
+      const size_t missing = std::ranges::count_if(is_cached, [](unsigned char flags) { return (flags & 1) == 0; });
+      if (missing == 0 || missing == is_cached.size()) continue;
+      for (uint64_t at = 0; at < size; at += kAdvisedBytes)
+        madvise(start_.get() + offset + at, std::min(kAdvisedBytes, size - at), MADV_WILLNEED);
+      read += missing * small_page;
+    }
+  }
 }
 
 PagedFile::Stores PagedFile::stores() const {

@@ -74,6 +74,9 @@ class PagedFile {
   // Unless pages are mapped from a whole store, drops each page that is not held, was never waited for by a touch, and
   // was not asked for since the last sweep.
   void sweep();
+  // What the kernel has evicted comes back 4 KiB at a time, each with a wait for the disk. This has it read the rest of
+  // each held run that has begun to come back, up to about so many bytes, and does not wait for them.
+  void read_back(uint64_t most_bytes);
   // For a thread that nothing else waits for. From now on its touches only ask for pages, so those are swept too.
   static void let_this_thread_wait_again();
   // Changes whenever other pages are held.
@@ -149,6 +152,7 @@ class PagedFile {
   const std::shared_ptr<char> start_;
   std::vector<Page> pages_;
   std::atomic<uint32_t> era_{0};
+  std::atomic<uint32_t> next_to_read_back_{0};
   std::atomic<uint64_t> faults_{0};
   std::atomic<bool> has_written_{false};
   std::atomic<bool> has_offered_{false};

@@ -250,6 +250,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   if (same && same->regions() == regions) return {};
   if (std::exchange(kept_map_, map->id()) != map->id()) {
     speeds_.assign(map->regions().size(), {});
+    speed_copies_ = IdVector<RegionId, SpeedCopies>(map->regions().size());
     borders_.assign(map->regions().size(), nullptr);
     border_hashes_.assign(map->regions().size(), 0);
   }
@@ -258,6 +259,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   for (const RegionId region : map->regions()) {
     if (!std::ranges::binary_search(regions, region)) {
       speeds_[region] = {};
+      speed_copies_[region] = {};
     } else if (last != nullptr && !has_same_speeds(*last, *snapshot, region)) {
       feed_.prefetch(*snapshot, region, speeds_[region]);
     }
@@ -361,7 +363,7 @@ Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const m
     return last->costs.regions[region];
   }
   if (const Result<> updated = feed_.update(map, snapshot, region, speeds_[region]); !updated) return error_of(updated);
-  next.speeds[region] = std::make_shared<const snapshot::RegionSpeeds>(speeds_[region].values());
+  next.speeds[region] = speed_copies_[region].copy(speeds_[region].values());
   const auto& [speeds, waits] = *next.speeds[region];
   return overlay::customize(layouts_.region(map, region, barriers), speeds, waits,
                             last != nullptr ? last->costs.regions[region] : nullptr);

@@ -8,6 +8,7 @@
 #include "map/library.h"
 #include "query/staging/layouts.h"
 #include "query/staging/shelf.h"
+#include "query/staging/speed_copies.h"
 #include "snapshot/service/timetable.h"
 #include "snapshot/spreading/feed.h"
 
@@ -70,9 +71,10 @@ class Stager {
   // Only stage_wanted touches these.
   LabelKeeper labels_;
   Instant next_trim_;
-  // The next three are of this map.
+  // The next four are of this map.
   std::string kept_map_;
   IdVector<RegionId, snapshot::SealedSpeeds> speeds_;
+  IdVector<RegionId, SpeedCopies> speed_copies_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;
 
