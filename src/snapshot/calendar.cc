@@ -21,8 +21,6 @@ constexpr Duration kAwayAfter = 5s;
 constexpr Duration kLeastStep = 1s;
 constexpr int64_t kAgreeWithinMs = to_ms(1min);
 constexpr int64_t kKeepAwayWithinMs = to_ms(10s);
-// Were the senders wrong, a right clock's fixes would look this late. They would then mark their place, but be kept.
-constexpr int64_t kMostTakenBackMs = to_ms(15min);
 
 }  // namespace
 
@@ -93,11 +91,19 @@ Result<Moment> Calendar::now_for_fixes() const {
   if (!time) return error_of(time);
   Moment moment = time->moment;
   std::unique_lock lock{mutex_};
-  const int64_t set_back_ms = std::min(timekeeper_.highest_lead_ms() - moment.lead_ms(), kMostTakenBackMs);
-  if (timekeeper_.follows_calendar() || set_back_ms <= to_ms(kLeastStep)) return moment;
-  const std::optional<int64_t> remembered_ms = timekeeper_.earlier_senders_lead_ms();
+  if (timekeeper_.follows_calendar()) return moment;
+  const int64_t highest_ms = std::max(timekeeper_.highest_lead_ms(), moment.lead_ms());
+  const std::optional<int64_t> known_ms = timekeeper_.senders_lead_ms();
+  const bool may_have_lost_time = known_ms && has_just_resumed(time->resumed, moment.stamp);
+  if (!may_have_lost_time && highest_ms - moment.lead_ms() <= to_ms(kLeastStep)) return moment;
+  const std::optional<int64_t> remembered_ms = timekeeper_.has_heard_senders() ? std::nullopt : known_ms;
   lock.unlock();
-  if (const std::optional<int64_t> lead_ms = std::max(senders_lead_ms(moment), remembered_ms))
+  const std::optional<int64_t> lead_ms = std::max(senders_lead_ms(moment), remembered_ms);
+  if (!lead_ms) return moment;
+  // The next manifest will raise the limit likewise.
+  const int64_t limit_ms = highest_ms + (may_have_lost_time ? time_lost_ms(*lead_ms, *known_ms, highest_ms) : 0);
+  const int64_t set_back_ms = std::min(limit_ms - moment.lead_ms(), kMostTakenBackMs);
+  if (set_back_ms > to_ms(kLeastStep))
     moment.unix_ms += std::min(slowness_ms(*lead_ms - moment.lead_ms()), set_back_ms);
   return moment;
 }

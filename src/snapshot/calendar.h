@@ -56,7 +56,8 @@ class Calendar {
   // How far the senders of any ingest node lead the cluster's time at that moment. Empty until any have been heard.
   std::optional<int64_t> senders_lead_ms(Moment now) const;
   // The moment by which to judge how late a fix is. It takes back a step back of the calendar as far as the senders'
-  // clocks deny that step. It never passes a time that the calendar has had, so fast phones alone change nothing.
+  // clocks deny that step. It passes no time that the calendar has had, so fast phones alone change nothing, but for
+  // what the senders gain on it while all nodes are down.
   Result<Moment> now_for_fixes() const;
   // Takes the committed manifests that this node learns of. A blank one says that there is none.
   void note_committed(const pb::Manifest& manifest);

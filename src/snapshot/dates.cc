@@ -41,12 +41,28 @@ Timeline timeline_of(const pb::Timeline& stored) {
   return timeline;
 }
 
+int64_t highest_lead_ms(const pb::Timeline& stored) {
+  int64_t highest_ms = stored.lead_ms();
+  for (const pb::Timeline::Period& period : stored.periods()) highest_ms = std::max(highest_ms, period.lead_ms());
+  return highest_ms;
+}
+
 void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored) {
   Timeline timeline = timeline_of(stored);
   // A calendar that was set back while all nodes were down has dated nothing before they came back.
   timeline.note(now, std::max(stamp_from_ms(stored.noted_stamp_ms()), resumed));
   if (stored.resumed_stamp_ms() != to_ms(resumed)) stored.clear_has_heard_senders();
-  if (senders_lead_ms && (!stored.has_heard_senders() || *senders_lead_ms > stored.senders_lead_ms())) {
+  if (senders_lead_ms && stored.has_senders_lead_ms() && has_just_resumed(resumed, now.stamp)) {
+    const int64_t highest_ms = std::max(highest_lead_ms(stored), timeline.lead_ms);
+    // Lost time counts as a step forward that is undone at once. That casts doubt on all dates so far, and lets the
+    // senders be believed so much further.
+    if (const int64_t lost_ms = time_lost_ms(*senders_lead_ms, stored.senders_lead_ms(), highest_ms); lost_ms > 0) {
+      timeline.note({now.stamp, to_ms(now.stamp) + highest_ms + lost_ms}, now.stamp);
+      timeline.note(now, now.stamp);
+    }
+    senders_lead_ms = std::max(*senders_lead_ms, stored.senders_lead_ms());
+  }
+  if (senders_lead_ms) {
     stored.set_senders_lead_ms(*senders_lead_ms);
     stored.set_has_heard_senders(true);
   }

@@ -28,6 +28,8 @@ constexpr RunTag kOfAnotherCalendar = 1 << kRunTagBits;
 void note_restored(pb::Override& entry);
 
 Timeline timeline_of(const pb::Timeline& stored);
+// The most by which the calendar has led the cluster's time.
+int64_t highest_lead_ms(const pb::Timeline& stored);
 // Brings a manifest's timeline up to the present, in the run that began at `resumed`.
 void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored);
 // The date of a vendor's file that this cluster received in an earlier run. The calendar may be slow after a power cut,

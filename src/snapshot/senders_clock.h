@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <span>
 
 #include "base/clock.h"
+#include "base/stamp.h"
+#include "base/timers.h"
 
 namespace kestrel::snapshot {
 
@@ -44,10 +47,24 @@ class SendersClock {
 // single fast phone would count for ever at a node that is idle or lost.
 std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings);
 
+// Were the senders wrong, a right clock's fixes would look this late. They would then mark their place, but be kept.
+constexpr int64_t kMostTakenBackMs = to_ms(15min);
+
 // How slow the calendar may be, if the senders' clock is so far ahead of it. That clock is itself behind by the time
 // that a prompt fix takes to arrive.
 constexpr int64_t slowness_ms(int64_t senders_ahead_ms) {
   return senders_ahead_ms > to_ms(1s) ? senders_ahead_ms + to_ms(5s) : 0;
+}
+
+// Whether all nodes were down so lately that senders may still be coming back. A cluster's first run begins at 0.
+constexpr bool has_just_resumed(Stamp resumed, Stamp now) {
+  return resumed != Stamp{} && now < resumed + timers::kOldestUnmarked;
+}
+
+// How much time the clocks may have lost while all nodes were down, which no clock of theirs has counted. It shows as a
+// lead that neither the senders nor the calendar had before, so a gateway that was fast all along shows none.
+constexpr int64_t time_lost_ms(int64_t senders_lead_ms, int64_t senders_earlier_lead_ms, int64_t highest_lead_ms) {
+  return std::min(slowness_ms(senders_lead_ms - std::max(senders_earlier_lead_ms, highest_lead_ms)), kMostTakenBackMs);
 }
 
 }  // namespace kestrel::snapshot

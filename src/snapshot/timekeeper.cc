@@ -14,10 +14,6 @@ std::optional<Timekeeper::Run> Timekeeper::run() const {
   return Run{offsets_ms_.begin()->first, offsets_ms_.begin()->second};
 }
 
-std::optional<int64_t> Timekeeper::earlier_senders_lead_ms() const {
-  return has_heard_senders_ && run() && run()->resumed == resumed_ ? std::nullopt : senders_lead_ms_;
-}
-
 void Timekeeper::note(const pb::Manifest& manifest) {
   if (id_ >= manifest.id()) return;
   const bool followed_calendar = knows_store() && follows_calendar_;
@@ -33,9 +29,8 @@ void Timekeeper::note(const pb::Manifest& manifest) {
   // This node has been away while the two times parted.
   if (followed_calendar && !timeline.periods().empty()) offsets_ms_.clear();
   resumed_ = stamp_from_ms(timeline.resumed_stamp_ms());
-  highest_lead_ms_ = lead_ms_ = timeline.lead_ms();
-  for (const pb::Timeline::Period& period : timeline.periods())
-    highest_lead_ms_ = std::max(highest_lead_ms_, period.lead_ms());
+  lead_ms_ = timeline.lead_ms();
+  highest_lead_ms_ = snapshot::highest_lead_ms(timeline);
   if (timeline.has_senders_lead_ms()) senders_lead_ms_ = timeline.senders_lead_ms();
   has_heard_senders_ = timeline.has_heard_senders();
   latest_ = stamp_from_ms(timeline.noted_stamp_ms());

@@ -37,8 +37,9 @@ class Timekeeper {
   bool follows_calendar() const { return follows_calendar_; }
   // The most by which the calendar has led the cluster's time, as far as the newest manifest tells.
   int64_t highest_lead_ms() const { return highest_lead_ms_; }
-  // How far the senders' clocks led it in an earlier run, until a manifest says that they were heard in this one.
-  std::optional<int64_t> earlier_senders_lead_ms() const;
+  // How far the senders' clocks led it by that manifest, and whether that was in this run.
+  std::optional<int64_t> senders_lead_ms() const { return senders_lead_ms_; }
+  bool has_heard_senders() const { return has_heard_senders_ && run() && run()->resumed == resumed_; }
 
   // Takes committed manifests in any order. A blank one says that there is none.
   void note(const pb::Manifest& manifest);

@@ -180,6 +180,51 @@ TEST_P(OneTime, NoStepBackHidesALateFeedBesideAPromptOne) {
   EXPECT_GT(dated, 50);
 }
 
+// The clocks stand still in the cut, or lose more or less than that. The prompt feed may be the last to come back.
+TEST_P(OneTime, NoTimeThatClocksLoseInAPowerCutHidesALateFeedBesideAPromptOne) {
+  const Duration lateness = world_.between(60s, 200s);
+  cluster_.drivers.lateness = lateness;
+  cluster_.riders = {.kmh = 15, .vehicle = "bicycle"};
+  world_.run_for(40s);
+  int dated = 0;
+  for (int cut = 0; cut < 2 && !HasFailure(); ++cut) {
+    for (Machine* machine : cluster_.ingest) machine->cut_power();
+    const Duration down = world_.between(8s, 60s);
+    world_.run_for(down);
+    const bool is_late_feed_first = below(2) == 0;
+    step_all(is_late_feed_first || below(2) == 0 ? -down : -world_.between(8s, 120s));
+    for (Machine* machine : cluster_.ingest) machine->start();
+    // Alone, a late feed looks less late, so the history allows for that until the prompt one is back.
+    cluster_.riders.sending = !is_late_feed_first;
+    if (is_late_feed_first) cluster_.history.note_sent(world_.now() + 20s - lateness - error_);
+    if (is_late_feed_first) world_.run_for(world_.between(10s, 20s));
+    cluster_.riders.sending = true;
+    world_.run_for(15s);
+    for (int look = 0; look < 40; ++look) {
+      world_.run_for(1s);
+      const std::optional<Instant> as_of = claimed(Profile::kCar);
+      if (!as_of) continue;
+      ++dated;
+      ASSERT_LE(to_ms(*as_of - (world_.now() - lateness)), to_ms(kTolerance)) << "cut " << cut << ", look " << look;
+    }
+  }
+  EXPECT_GT(dated, 40);
+}
+
+// The cars' clocks are right. So are the nodes', and the riders' gateway has been fast for long.
+TEST_P(OneTime, AGatewayThatWasFastAllAlongMakesNoFixLateAfterAPowerCut) {
+  cluster_.riders = {.kmh = 15, .lateness = -world_.between(60s, 200s), .vehicle = "bicycle"};
+  world_.run_for(40s);
+  for (Machine* machine : cluster_.ingest) machine->cut_power();
+  world_.run_for(world_.between(1s, 60s));
+  for (Machine* machine : cluster_.ingest) machine->start();
+  cluster_.riders.sending = below(2) == 0;
+  world_.run_for(20s);
+  cluster_.riders.sending = true;
+  world_.run_for(40s);
+  EXPECT_LT(to_seconds(world_.now() - claimed(Profile::kCar).value()), 20);
+}
+
 // The node that heard it gets no other probes, or is lost.
 TEST_P(OneTime, AFastPhoneThatHasGoneMakesNoFixLateThoughTheCalendarWasOnceCorrected) {
   Machine& idle = *cluster_.ingest[below(3)];
