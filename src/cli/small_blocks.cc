@@ -12,6 +12,7 @@
 #include <new>
 #include <utility>
 
+#include "base/large_blocks.h"
 #include "base/prefetch.h"
 
 #if !HWY_IS_ASAN && !HWY_IS_TSAN
@@ -63,17 +64,18 @@ struct BlockKeeper {
 };
 
 [[gnu::noinline]] void* take_new(size_t bytes) {
-  void* const memory = std::malloc(bytes);
+  void* memory = bytes >= kLeastLargeBlock ? take_large_block(bytes) : nullptr;
+  if (memory == nullptr) memory = std::malloc(bytes);
   if (memory == nullptr) throw std::bad_alloc{};
   return memory;
 }
 
-[[gnu::noinline]] void give_back(void* memory) {
+[[gnu::noinline]] void give_back(void* memory, size_t size_class) {
   constinit thread_local bool has_had_keeper = false;
   if (!std::exchange(has_had_keeper, true)) {
     thread_local BlockKeeper keeper;
   }
-  std::free(memory);
+  size_class >= class_for(kLeastLargeBlock) ? give_large_block(memory) : std::free(memory);
 }
 
 void* take(size_t bytes) {
@@ -92,7 +94,8 @@ void* take(size_t bytes) {
 
 void keep(void* memory, size_t size_class) {
   if (memory == nullptr) return;
-  if (size_class >= kClasses || kept[size_class].room_bytes < bytes_of(size_class)) return give_back(memory);
+  if (size_class >= kClasses || kept[size_class].room_bytes < bytes_of(size_class))
+    return give_back(memory, size_class);
   Kept& some = kept[size_class];
   some.room_bytes -= bytes_of(size_class);
   some.first = new (memory) Block{some.first};

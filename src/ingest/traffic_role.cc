@@ -1,5 +1,6 @@
 #include "ingest/traffic_role.h"
 
+#include "base/large_blocks.h"
 #include "base/memory.h"
 #include "ingest/owner/owners.h"
 #include "net/loop_thread.h"
@@ -18,6 +19,9 @@ struct TrafficRole::Parts {
         scope(thread.loop()) {
     // Otherwise each thread would keep the largest vectors that it has ever made.
     return_large_blocks_at_once();
+    // A round's large arrays fit in this part of the node's memory.
+    constexpr uint64_t kPartKept = 16;
+    scope.every(1s, [] { keep_large_blocks(memory_use().allocated / kPartKept); });
     feed.serve(router);
     directory.add_reporter([this, follows_none = options.follows_none](cluster::pb::Report& report) {
       owners.add_to(report);
