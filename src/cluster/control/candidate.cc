@@ -70,7 +70,9 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   if (const Result<> heard = roster_.hear(heartbeat, now); !heard) return error_of(heard);
   highest_term_ = std::max(highest_term_, heartbeat.term());
   // If this node can be called but cannot call, only the heartbeats of others tell it that it has been replaced.
-  if (controller_ && heartbeat.term() > term_ && heartbeat.node().role() == pb::INGEST && !heartbeat.orphaned() &&
+  // And a leader that was cut off has the later term, but its plan would move regions that the majority has placed.
+  const bool is_outranked = fit_since_ ? heartbeat.term() > term_ : heartbeat.term() != term_;
+  if (controller_ && is_outranked && heartbeat.node().role() == pb::INGEST && !heartbeat.orphaned() &&
       heartbeat.leader_is_fit()) {
     spdlog::info("giving way to the leader that {} follows", heartbeat.node().name());
     controller_.reset();

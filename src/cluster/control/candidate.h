@@ -30,7 +30,8 @@ struct Allegiance {
 //   - The candidate is fit, and the leader is either unfit or commits no snapshots.
 //
 // Two leaders at once do no harm. Their views only guide where work is sent, and the store refuses manifests of the
-// lower term. The leader with the lower term steps down when it hears from the other.
+// lower term. The leader with the lower term steps down when it hears from the other. But an unfit leader always
+// gives way to a fit one, which then raises its term.
 class Candidate {
  public:
   // Borrows all that it is given.
