@@ -16,14 +16,16 @@ class Workers {
   // Catching up takes all the threads that it can get for seconds, and must not make a punctual region late. A new
   // owner's first seconds have threads of their own too, but do not yield: other programs on the machine would starve
   // them. For the same reason a region that is overdue yields no longer. An urgent job waits behind no matching,
-  // but only one runs at a time.
-  enum class Pace { kLive, kStarting, kCatchingUp, kOverdue, kUrgent };
+  // but only one runs at a time. A follower's work yields to all of those, however late it is.
+  enum class Pace { kLive, kStarting, kCatchingUp, kOverdue, kUrgent, kFollowing };
 
   // For a region that is catching up, and was last complete this long ago.
   static constexpr Pace pace_at(Duration lag) { return lag < 15s ? Pace::kCatchingUp : Pace::kOverdue; }
 
   virtual ~Workers() = default;
   virtual int threads() const = 0;
+  // For how long the calling thread has had a core.
+  virtual Duration thread_time() const { return {}; }
   // Jobs of one pace start in the order given. May be called from any thread.
   virtual void start(Callback<void()> job, Pace pace) = 0;
 

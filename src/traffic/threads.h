@@ -15,6 +15,9 @@ class Threads {
   // reach them. It is slow, so it is only for tests. See journal/probe-costs.md.
   explicit Threads(int count, bool are_plain = false) : arena_(std::max(count, 1)), are_plain_(are_plain) {}
 
+  // From now on, this thread shares only very long work, and with new threads, which have its own priority.
+  static void keep_callers_priority();
+
   // Calls `work(first, end)` for parts that cover `count` items, all of which take about `total_ns`.
   void share(size_t count, size_t total_ns, const std::function<void(size_t first, size_t end)>& work);
   // Calls each once.

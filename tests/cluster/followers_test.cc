@@ -142,6 +142,75 @@ TEST(FollowerPlacement, AMoveDoesNotWaitForACopyFromANodeThatIsBehindInAnotherRe
   EXPECT_GE(cluster.owned_by("traffic-0"), 3);
 }
 
+TEST(FollowerPlacement, NorFromOneThatLacksTheCoresForItsFollowers) {
+  FollowedCluster cluster{20};
+  cluster.machine("traffic-0").cut_power();
+  cluster.world.run_for(30s);
+  for (int node = 1; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].follower_lag = 8s;
+  cluster.conditions["traffic-0"].has_copies = false;
+  cluster.machine("traffic-0").start();
+  cluster.world.run_for(30s);
+  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+}
+
+struct ThreeZones : SimulatedCluster {
+  ThreeZones(uint64_t regions_in_memory, uint64_t seed)
+      : SimulatedCluster(seed, {.traffic = 3,
+                                .query = 3,
+                                .regions = kRegionCount,
+                                .largest_metro = kRegionCount * kRegionSegments,
+                                .largest_region = kRegionSegments,
+                                .zones = "abc",
+                                .owner_bytes = regions_in_memory * kRegionSegments * 100,
+                                .ingest_bytes = 0,
+                                .has_followers = true}) {
+    world.run_for(40s);
+  }
+
+  std::vector<simulation::Machine*> zone(uint64_t index) const {
+    std::vector<simulation::Machine*> inside;
+    for (const char* role : {"ingest", "traffic", "query"})
+      inside.push_back(&machine(fmt::format("{}-{}", role, index)));
+    return inside;
+  }
+};
+
+// The zone elects a leader of its own, whose term is the later, and whose one traffic node has room for only some.
+TEST(CutOffZone, ItsLeaderMovesNoRegionWhenItIsBack) {
+  for (const uint64_t seed : simulation::seeds(6)) {
+    ThreeZones cluster{15, seed};
+    cluster.cut_off(cluster.zone(seed % 3));
+    cluster.world.run_for(70s);
+    const std::string witness = fmt::format("traffic-{}", (seed + 1) % 3);
+    const ViewPtr before = cluster.view_of(witness);
+    cluster.world.network().mend_all();
+    const auto has_moved = [&] {
+      const ViewPtr view = cluster.view_of(witness);
+      int moved = 0;
+      for (const RegionId region : kEveryRegion)
+        moved += view->owner(region) == nullptr || view->owner(region)->name() != before->owner(region)->name();
+      return moved > 1;
+    };
+    EXPECT_FALSE(cluster.world.run_until(has_moved, 2s)) << "seed " << seed;
+    cluster.world.run_for(5s);
+    for (const std::string name : {"traffic-0", "traffic-1", "traffic-2"})
+      EXPECT_EQ(cluster.view_of(name)->controller(), before->controller()) << "seed " << seed;
+  }
+}
+
+TEST(CutOffZone, AfterItsReturnTheNextLostNodesRegionsAreSharedOutAgain) {
+  ThreeZones cluster{40, 1};
+  cluster.machine("traffic-2").cut_power();
+  cluster.world.run_for(30s);
+  cluster.machine("traffic-2").start();
+  cluster.world.run_for(4min);
+  const uint64_t settled = cluster.view().layout_hash();
+  EXPECT_FALSE(cluster.world.run_until([&] { return cluster.view().layout_hash() != settled; }, 1min));
+  cluster.machine("traffic-0").cut_power();
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.view().find("traffic-0") == nullptr; }, 5s));
+  EXPECT_LE(cluster.view().regions_of("traffic-1").size(), kRegionCount / 2 + 2);
+}
+
 TEST(OverloadedOwners, NoRegionMovesToANodeThatIsBehindUntilItHasCaughtUp) {
   FollowedCluster cluster{20};
   for (int node = 0; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].behind = 10s;

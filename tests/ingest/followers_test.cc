@@ -344,6 +344,52 @@ TEST_P(Followers, AreCopiedEvenIfTheirNodesOwnersNeverStart) {
   EXPECT_TRUE(world_.run_until([&] { return copies() > 0; }, 30s));
 }
 
+TEST_P(Followers, ThatLackCoresTakeNoneFromOwnersAndAskForNoMoreCopies) {
+  Machine& starved = *cluster_.traffic[1];
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  world_.network().block_calls(starved, other_than(starved));
+  world_.run_for(50s);
+  const uint64_t copied = copies();
+  cluster_.jobs[&starved] = {.following_delay = 4s};
+  world_.network().mend_all();
+  world_.run_for(35s);
+  EXPECT_EQ(cluster_.jobs[&starved].paces, (std::set{Workers::Pace::kLive, Workers::Pace::kFollowing}));
+  EXPECT_GT(copies(), copied);
+  EXPECT_LE(copies(), copied + 2);
+  cluster_.jobs[&starved].following_delay = 0s;
+  EXPECT_TRUE(settle());
+}
+
+TEST_P(Followers, GetNoCopyFromANodeWhoseOwnFollowersLackCores) {
+  Machine& crowded = *cluster_.traffic[0];
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  world_.network().block_calls(other_than(crowded), crowded);
+  world_.run_for(50s);
+  cluster_.jobs[&crowded].following_delay = 6s;
+  world_.run_for(12s);
+  const uint64_t copied = copies();
+  world_.network().mend_all();
+  world_.run_for(15s);
+  EXPECT_EQ(copies(), copied);
+  cluster_.jobs[&crowded].following_delay = 0s;
+  EXPECT_TRUE(settle());
+}
+
+TEST_P(Followers, AMoveWaitsForTheCopyOfAnOwnerThatIsBusy) {
+  Machine& heir = *cluster_.traffic[1];
+  cluster_.assign({cluster_.traffic[0]});
+  world_.run_for(30s);
+  const std::vector<uint32_t> regions = regions_of(other_than(heir));
+  heir.kill();
+  cluster_.jobs[&other_than(heir)].live_delay = 6s;
+  heir.start();
+  cluster_.assign({&heir});
+  world_.run_for(20s);
+  expect_all_to_be_copied_to(heir, regions);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Followers, testing::ValuesIn(simulation::seeds(3)));
 
 }  // namespace

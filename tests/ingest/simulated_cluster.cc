@@ -49,7 +49,8 @@ class SimulatedWorkers final : public Workers {
     ++jobs_.started;
     jobs_.paces.insert(pace);
     const Duration delay = jobs_.delay + (pace == Pace::kStarting ? jobs_.starting_delay : 0s) +
-                           (pace == Pace::kLive ? jobs_.live_delay : 0s);
+                           (pace == Pace::kLive ? jobs_.live_delay : 0s) +
+                           (pace == Pace::kFollowing ? jobs_.following_delay : 0s);
     machine_.after(delay + machine_.world().between(1ms, 50ms), std::move(job));
   }
 

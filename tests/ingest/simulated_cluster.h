@@ -55,6 +55,8 @@ class SimulatedCluster {
     Duration starting_delay{0};
     // So much more for those of owners that have caught up.
     Duration live_delay{0};
+    // So much more for those of followers.
+    Duration following_delay{0};
     size_t started = 0;
     // So many of the next throw.
     int throwing = 0;

@@ -7,6 +7,8 @@
 #include <future>
 #include <latch>
 
+#include "traffic/threads.h"
+
 namespace kestrel::ingest {
 namespace {
 
@@ -28,6 +30,22 @@ TEST(Workers, ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue) {
   const int own = getpriority(PRIO_PROCESS, gettid());
   EXPECT_EQ(niceness_at(10s), std::max(own, 5));
   EXPECT_EQ(niceness_at(20s), own);
+}
+
+TEST(Workers, AFollowerAndAllItsHelpersYieldToABacklog) {
+  const std::unique_ptr<Workers> workers = make_worker_threads(4);
+  std::promise<std::array<int, 4>> niceness;
+  const auto job = [&] {
+    std::array<int, 4> of_parts{};
+    std::latch all_at_work{4};
+    traffic::Threads{4}.share(4, 1'000'000'000, [&](size_t part, size_t) {
+      of_parts[part] = getpriority(PRIO_PROCESS, gettid());
+      all_at_work.arrive_and_wait();
+    });
+    niceness.set_value(of_parts);
+  };
+  workers->start(job, Workers::Pace::kFollowing);
+  for (const int part : niceness.get_future().get()) EXPECT_EQ(part, std::max(getpriority(PRIO_PROCESS, gettid()), 10));
 }
 
 TEST(Workers, RunAnUrgentJobWhileEveryLiveThreadIsBusy) {

@@ -6,8 +6,10 @@
 namespace kestrel::cluster {
 namespace {
 
-// A region has no follower while its new one copies, so only one at a time moves to a safer node.
+// A region has no follower while its new one copies, so only one at a time moves to a safer or lighter node.
 constexpr Duration kFollowerMovePeriod = 10s;
+constexpr double kLighterFollower = 0.85;
+constexpr Duration kPunctualWithin = 3s;
 
 bool can_follow(const Member& node, const OwnerPlanner::Ownership& one) {
   const Member* owner = one.traffic_node();
@@ -18,6 +20,16 @@ bool can_follow(const Member& node, const OwnerPlanner::Ownership& one) {
 // The lower, the less likely the two are to be lost together.
 int closeness(const Member& node, const Member& owner) {
   return (node.node.zone() == owner.node.zone() ? 2 : 0) + (node.node.machine() == owner.node.machine() ? 1 : 0);
+}
+
+bool is_punctual(const Member& node) {
+  return std::ranges::all_of(node.report.regions(), [](const pb::RegionReport& one) {
+    return one.has_age_ms() && std::cmp_less(one.age_ms(), to_ms(kPunctualWithin));
+  });
+}
+
+bool has_every_copy(const Member& node) {
+  return std::ranges::all_of(node.report.followed(), &pb::FollowerReport::has_lag_ms);
 }
 
 }  // namespace
@@ -32,8 +44,15 @@ void FollowerPlanner::plan(const Owners& owners, Members nodes, OwnerRoom& room,
   }
   std::ranges::stable_sort(largest_first, std::greater{}, &OwnerPlanner::Ownership::segments);
 
+  // By follower and owner. A node that followed all of one owner's regions would get them all if that were lost.
+  std::map<std::pair<const Member*, const Member*>, double> inherited;
+  const auto burden = [&](const Member* node, const OwnerPlanner::Ownership& one) {
+    const double more = node == followers_[one.region] ? 0 : 2 * one.segments;
+    return (held[node] + inherited[{node, one.owner}] + more) / node->threads();
+  };
   const auto give = [&](const OwnerPlanner::Ownership& one, const Member* node) {
     followers_[one.region] = node;
+    inherited[{node, one.owner}] += one.segments;
     held[node] += one.segments;
     room.set_aside(*node, one.segments);
   };
@@ -56,6 +75,7 @@ void FollowerPlanner::plan(const Owners& owners, Members nodes, OwnerRoom& room,
     if (stays != nodes.end()) give(*one, *stays);
   }
 
+  const bool is_region_moving = std::ranges::any_of(owners, &OwnerPlanner::Ownership::successor);
   for (const OwnerPlanner::Ownership* one : largest_first) {
     const auto fits = [&](const Member* node) {
       return can_follow(*node, *one) && one->segments <= room.to_fill(*node);
@@ -63,13 +83,16 @@ void FollowerPlanner::plan(const Owners& owners, Members nodes, OwnerRoom& room,
     std::vector<const Member*> choices;
     std::ranges::copy_if(nodes, std::back_inserter(choices), fits);
     if (choices.empty()) continue;
-    const Member* best = std::ranges::min(choices, {}, [&](const Member* node) {
-      return std::pair{closeness(*node, *one->owner), (held[node] + one->segments) / node->threads()};
-    });
+    const Member* best = std::ranges::min(
+        choices, {}, [&](const Member* node) { return std::pair{closeness(*node, *one->owner), burden(node, *one)}; });
     if (const Member* const present = followers_[one->region]) {
-      if (present == one->successor || now < next_move_ ||
-          closeness(*best, *one->owner) >= closeness(*present, *one->owner))
-        continue;
+      if (present == one->successor || now < next_move_) continue;
+      const int safer_by = closeness(*present, *one->owner) - closeness(*best, *one->owner);
+      // Balance comes last, as the copy takes cores from both nodes.
+      const bool evens_out = safer_by == 0 && burden(best, *one) < kLighterFollower * burden(present, *one) &&
+                             !is_region_moving && is_punctual(*one->owner) && is_punctual(*best) &&
+                             has_every_copy(*best);
+      if (safer_by <= 0 && !evens_out) continue;
       next_move_ = now + kFollowerMovePeriod;
     }
     give(*one, best);

@@ -50,6 +50,11 @@ bool has_caught_up(const Ownership& one) {
   return report != nullptr && report->has_age_ms() && std::cmp_less(report->age_ms(), to_ms(kCaughtUpWithin));
 }
 
+bool is_followed_by(const Ownership& one, const Member& node) {
+  const pb::FollowerReport* report = node.following(one.map, one.region);
+  return report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
+}
+
 // Zero if it is not known.
 Duration age_of(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
@@ -163,6 +168,10 @@ class Round {
     if (takers_.empty()) return;
     const Taker& busiest =
         std::ranges::max_element(takers_, {}, [](const auto& entry) { return entry.second.busyness(0); })->second;
+    // A region that its next owner follows already needs no copy.
+    const auto merit = [this](const Ownership& one) {
+      return weight(one) * (is_followed_by(one, *lightest_for(one)->member) ? 2 : 1);
+    };
     Ownership* best = nullptr;
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
@@ -171,7 +180,7 @@ class Round {
       if (taker == nullptr || taker->stalling || taker->is_behind() || taker->benched || taker->starting > 0) continue;
       if (taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
       if (busiest.busyness(0) < kBusyShare && taker->busyness(0) > kFarLighter * busiest.busyness(0)) continue;
-      if (best == nullptr || weight(one) > weight(*best)) best = &one;
+      if (best == nullptr || merit(one) > merit(*best)) best = &one;
     }
     if (best != nullptr) best->successor = lightest_for(*best)->member;
   }
@@ -340,14 +349,13 @@ void OwnerPlanner::finish_move(const std::function<const Member*(RegionId)>& fol
   const auto one = std::ranges::find_if(regions_, &Ownership::successor);
   if (one == regions_.end() || !one->successor->alive) return;
   if (one->owner != nullptr && has_own_backlog(*one, regions_)) return;
-  const pb::FollowerReport* report = one->successor->following(one->map, one->region);
-  const bool has_state =
-      report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
-  // A node that is behind in any region gives no follower a copy, and needs the relief now.
+  // A node that is behind in any region, or with any follower, gives no follower a copy, and needs the relief now.
   const auto holds_up = [&](const Ownership& other) { return other.owner == one->owner && age_of(other) > kFarBehind; };
+  const auto lags = [](const pb::FollowerReport& own) { return std::cmp_greater(own.lag_ms(), to_ms(kFarBehind)); };
   const bool can_wait = follower_of(one->region) == one->successor && now - move_planned_ < kLongestMove &&
-                        one->owner != nullptr && std::ranges::none_of(regions_, holds_up);
-  if (!has_state && can_wait) return;
+                        one->owner != nullptr && std::ranges::none_of(regions_, holds_up) &&
+                        std::ranges::none_of(one->owner->report.followed(), lags);
+  if (can_wait && !is_followed_by(*one, *one->successor)) return;
   one->owner = std::exchange(one->successor, nullptr);
   one->since = now;
   next_move_ = now + kMovePeriod;

@@ -13,6 +13,8 @@ constexpr Duration kFollowTimeout = 10s;
 constexpr Duration kFollowPause = 200ms;
 // How long a new owner waits for a copy from a node that has stopped sealing.
 constexpr Duration kStuckSourcePatience = 1500ms;
+// One that still seals is only busy. It would make the copy in vain, and outrun a start from its checkpoint.
+constexpr Duration kBusySourcePatience = 30s;
 constexpr uint32_t kPartsAtOnce = 4;
 // A takeover waits for the job under way, so that stays short.
 constexpr size_t kMostTurnsInJob = 4;
@@ -51,7 +53,7 @@ net::Task<> Follower::listen(std::string url) {
     if (lineage_ != 0) {
       going = co_await fetch_steps(url);
       if (!going && going.error().code == Code::kOutOfRange) lose_track(going.error());
-    } else if (!shop_.is_copying && shop_.has_time_for_copies() && scope_.now() >= copied_ + copy_pause_) {
+    } else if (shop_.can_take_copy() && scope_.now() >= copied_ + copy_pause_) {
       // A copy is in both nodes' memory twice for a moment, so a node takes one at a time.
       shop_.is_copying = true;
       const ScopeExit done{[&shop = shop_] { shop.is_copying = false; }};
@@ -97,7 +99,7 @@ net::Task<Result<>> Follower::copy_from(std::string url, Duration patience) {
   };
   is_loading_ = true;
   const ScopeExit done{[this] { is_loading_ = false; }};
-  const Workers::Pace pace = is_handing_over_ ? Workers::Pace::kStarting : Workers::Pace::kOverdue;
+  const Workers::Pace pace = is_handing_over_ ? Workers::Pace::kStarting : Workers::Pace::kFollowing;
   const Result<> loading = co_await shop_.workers.run(shop_.loop, std::move(job), pace);
   if (!loading) co_return loading;
   tracker_ = {loaded, &**loaded};
@@ -110,6 +112,7 @@ net::Task<Result<>> Follower::copy_from(std::string url, Duration patience) {
   next_ = reply->first() + 1;
   replay_.emplace(tracker_->taken());
   heard_.clear();
+  has_caught_up_ = false;
   reader_.emplace(shop_.loop, shop_.lanes, region_, start_after(tracker_->taken(), {}));
   repeating_.emplace(shop_.loop).spawn(repeat_steps());
   co_return Result<>{};
@@ -206,15 +209,17 @@ net::Task<> Follower::read_on() {
 
 net::Task<> Follower::run_job(std::vector<Replay::Turn> turns, bool copies) {
   const auto count = std::ssize(turns);
-  auto job = [&loop = shop_.loop, busy_s = busy_s_, tracker = tracker_, turns = std::move(turns), copies] {
-    const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
+  auto job = [&workers = shop_.workers, busy_s = busy_s_, tracker = tracker_, turns = std::move(turns), copies] {
+    const ScopeExit charge{
+        [&, began = workers.thread_time()] { *busy_s += to_seconds(workers.thread_time() - began); }};
     Result<> going;
     for (auto turn = turns.begin(); going && turn != turns.end(); ++turn) going = tracker->repeat(*turn);
     if (copies) tracker->record_copy();
     return going;
   };
-  // It yields to the node's owners, until it is overdue.
-  const Workers::Pace pace = copies ? Workers::Pace::kStarting : Workers::pace_at(scope_.now() - as_of_);
+  // Only a takeover waits for a follower.
+  const bool is_awaited = is_handing_over_ || log_.wants_copy();
+  const Workers::Pace pace = is_awaited ? Workers::Pace::kStarting : Workers::Pace::kFollowing;
   job_ = shop_.workers.run(shop_.loop, std::move(job), pace);
   const Result<> outcome = co_await *job_;
   note_outcome(outcome);
@@ -222,6 +227,7 @@ net::Task<> Follower::run_job(std::vector<Replay::Turn> turns, bool copies) {
   log_.add(tracker_->take_recorded());
   if (count > 0) as_of_ = heard_[count - 1];
   heard_.erase(heard_.begin(), heard_.begin() + count);
+  has_caught_up_ |= heard_.empty();
 }
 
 void Follower::note_outcome(const Result<>& outcome) {
@@ -259,7 +265,8 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   for (auto url = urls.begin(); (is_far_behind || !can_meet(request, arrived)) && url != urls.end(); ++url) {
     is_far_behind = false;
     const net::Future<Result<>> done;
-    listening_.emplace(shop_.loop).spawn(copy_to_own(*url, is_sealing ? kFollowTimeout : kStuckSourcePatience, done));
+    const Duration patience = is_sealing ? kBusySourcePatience : kStuckSourcePatience;
+    listening_.emplace(shop_.loop).spawn(copy_to_own(*url, patience, done));
     const auto is_alive = [&] {
       const cluster::ViewPtr view = shop_.views.view();
       return std::ranges::count(view->nodes(), *url, &cluster::pb::Node::url) != 0;

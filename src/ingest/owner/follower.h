@@ -39,6 +39,12 @@ class Follower {
   const map::Map& map() const { return map_; }
   // Null while it has no state.
   const std::shared_ptr<Tracker>& tracker() const { return tracker_; }
+  // Whether it has had steps to repeat for so long.
+  bool is_late_by(Duration time) const {
+    return lineage_ != 0 && !heard_.empty() && heard_.front() <= scope_.now() - time;
+  }
+  // Whether it has once made up for the time that its copy took.
+  bool has_caught_up() const { return has_caught_up_; }
   // Its load is since the last report.
   void add_to(cluster::pb::Report& all);
 
@@ -87,6 +93,7 @@ class Follower {
   std::string url_;
   bool is_handing_over_ = false;
   bool is_loading_ = false;
+  bool has_caught_up_ = false;
   uint64_t copies_ = 0;
   Instant copied_;
   Duration copy_pause_{};

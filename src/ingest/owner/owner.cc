@@ -90,8 +90,8 @@ void Owner::ask(const SealCall& call) {
   log_.set_present(call.request(), call.exchange().arrived());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
-  // The leader waits nearly a whole hold for an answer before it asks again, and inheriting can take longer.
-  wanted_until_ = asked_ + hold_ * (call.request().has_inheritance() ? 2 : 1);
+  // The leader waits nearly a whole hold for an answer before it asks again, and a start can take longer.
+  wanted_until_ = asked_ + hold_ * (call.request().has_inheritance() || !tracker_ ? 2 : 1);
   shop_.lanes.live.hurry();
 }
 
@@ -127,8 +127,13 @@ void Owner::add_to(cluster::pb::Report& all) {
 
 template <typename Job>
 net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
-  auto timed = [&loop = shop_.loop, busy_s = busy_s_, job = std::move(job)]() mutable {
-    const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
+  // A node's regions seal at once, and their waits for cores would move them for nothing. Those count only once the
+  // node is behind, as other programs may have its cores.
+  auto clock = [&loop = shop_.loop, &workers = shop_.workers, counts_waits = shop_.is_owner_behind] {
+    return counts_waits ? loop.now().time_since_epoch() : workers.thread_time();
+  };
+  auto timed = [clock, busy_s = busy_s_, job = std::move(job)]() mutable {
+    const ScopeExit charge{[&, began = clock()] { *busy_s += to_seconds(clock() - began); }};
     return job();
   };
   const bool is_live = has_sealed_ && !has_backlog_;
@@ -345,6 +350,9 @@ bool Owner::can_seal() const {
   const bool has_news = (complete_as_of_ && (has_sealed_ || !request.undated())) ||
                         !std::ranges::equal(request.overrides(), request.previous().overrides());
   if (!has_news && reader_->behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
+  // The leader asks a new owner again at once, but each seal puts off the one that will be complete.
+  if (!has_news && reader_->behind_since() && has_sealed_ && scope_.now() - answered_ < timers::kSnapshotPeriod)
+    return false;
   // After a restart, one batch more lets the first seal be dated.
   const bool is_behind =
       reader_->behind_since() || reader_->has_reads() || (!has_sealed_ && tracker_->awaits_new_batch());

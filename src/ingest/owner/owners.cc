@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/large_blocks.h"
 #include "base/timers.h"
 #include "snapshot/methods.h"
 
@@ -13,6 +14,8 @@ constexpr Duration kTidyEvery = 1s;
 constexpr Duration kFollowerLingers = 2s;
 // A shorter backlog may be only the pause for a draft or a copy.
 constexpr Duration kFollowersYieldAfter = 3s;
+// Followers get what the owners leave, so a lag of a whole round shows that nothing is left.
+constexpr Duration kFollowersStarvedAfter = timers::kSnapshotPeriod;
 constexpr Duration kLongestRecovery = 20s;
 
 }  // namespace
@@ -144,12 +147,7 @@ void Owners::note_breakdowns() {
   }
 }
 
-void Owners::tidy_and_report() {
-  note_breakdowns();
-  for (auto& [region, owner] : owners_) owner.wait_out_outage();
-  std::erase_if(owners_,
-                [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
-  tend_followers();
+void Owners::judge_spare_time() {
   const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
   const auto is_late = [](const auto& entry) { return entry.second.is_late_by(kFollowersYieldAfter); };
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
@@ -157,6 +155,21 @@ void Owners::tidy_and_report() {
   // It grows slowly, so that a node which is briefly late in every round still gets its followers.
   shop_.recovery += shop_.is_owner_behind ? kTidyEvery / 4 : -kTidyEvery;
   shop_.recovery = std::clamp(shop_.recovery, Duration{0}, kLongestRecovery);
+  shop_.is_follower_behind = false;
+  for (const auto& [key, one] : followers_) {
+    shop_.is_follower_behind |= one.follower->is_late_by(kFollowersYieldAfter);
+    if (one.follower->has_caught_up() && one.follower->is_late_by(kFollowersStarvedAfter))
+      shop_.recovery = kLongestRecovery;
+  }
+}
+
+void Owners::tidy_and_report() {
+  note_breakdowns();
+  for (auto& [region, owner] : owners_) owner.wait_out_outage();
+  std::erase_if(owners_,
+                [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
+  tend_followers();
+  judge_spare_time();
   cluster::pb::Report reports;
   for (auto& [region, owner] : owners_) owner.add_to(reports);
   for (auto& [region, one] : followers_) one.follower->add_to(reports);

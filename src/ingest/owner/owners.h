@@ -47,6 +47,7 @@ class Owners {
   void tend_followers();
   void leave_lost_ingest_nodes();
   void note_breakdowns();
+  void judge_spare_time();
   void tidy_and_report();
   bool is_dismissed(const Owner& owner) const;
   cluster::pb::OwnerMemory measure_memory();

@@ -86,7 +86,7 @@ void StepLog::get_part(const GetPartCall& call) {
   };
   // A large copy takes seconds of several threads, and no seal waits for a follower's.
   const bool can_wait = entry->recorded.step.has_copy_parts() && !entry->is_for_owner;
-  const Workers::Pace pace = can_wait ? Workers::Pace::kCatchingUp : Workers::Pace::kStarting;
+  const Workers::Pace pace = can_wait ? Workers::Pace::kFollowing : Workers::Pace::kStarting;
   scope_.spawn(reply_when_done(call, workers_.run(scope_.loop(), std::move(job), pace)));
 }
 

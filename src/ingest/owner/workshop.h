@@ -16,6 +16,8 @@ namespace kestrel::ingest {
 // What the owners and followers on one node share.
 struct Workshop {
   bool has_time_for_copies() const { return !is_owner_behind && !is_taking_over && recovery <= 0s; }
+  // A node that lacks the cores for the followers that it has would only pause another owner in vain.
+  bool can_take_copy() const { return has_time_for_copies() && !is_copying && !is_follower_behind; }
 
   const map::Library& maps;
   net::Loop& loop;
@@ -33,8 +35,11 @@ struct Workshop {
   bool is_copying = false;
   // Whether an owner has had a backlog for some seconds. Followers then leave it the cores.
   bool is_owner_behind = false;
-  // How much longer copies wait after that. A node that has only just caught up has no time to spare.
+  // How much longer copies wait after that, or after followers have lacked cores. A node that has only just caught up
+  // has no time to spare.
   Duration recovery{};
+  // Whether a follower has steps that have waited for some seconds.
+  bool is_follower_behind = false;
   // Whether a region waits for its first seal from this node. The loss that caused it has left many without a follower.
   bool is_taking_over = false;
   // The overrides that some owner is using.
