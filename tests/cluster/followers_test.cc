@@ -257,6 +257,18 @@ TEST(OverloadedOwners, ALostNodesRegionsDoNotGoToFollowersThatHaveLongStoodStill
   EXPECT_EQ(cluster.owned_by(heir), owned);
 }
 
+TEST(OverloadedOwners, AStoppingNodesRegionsGoToTheLightestIfTheirFollowersWouldCopyAgain) {
+  FollowedCluster cluster{20};
+  const std::string heir = cluster.view().follower(cluster.view().regions_of("traffic-0").front())->name();
+  cluster.conditions[heir].follower_lag = 15s;
+  cluster.conditions[heir].behind = 6s;
+  cluster.world.run_for(2s);
+  const int owned = cluster.owned_by(heir);
+  cluster.conditions["traffic-0"].stopping = true;
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.owned_by("traffic-0") == 0; }, 5s));
+  EXPECT_EQ(cluster.owned_by(heir), owned);
+}
+
 TEST(OverloadedOwners, SmallDifferencesAreEvenedOutOnlyOnBusyNodes) {
   for (const double busyness : {0.2, 0.8}) {
     FollowedCluster cluster{20};

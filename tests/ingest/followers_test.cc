@@ -377,6 +377,20 @@ TEST_P(Followers, GetNoCopyFromANodeWhoseOwnFollowersLackCores) {
   EXPECT_TRUE(settle());
 }
 
+TEST_P(Followers, ArePromotedWithoutWaitingForThreadsThatYield) {
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  Machine& heir = *cluster_.traffic[0];
+  const std::vector<uint32_t> regions = regions_of(other_than(heir));
+  cluster_.jobs[&heir].following_delay = 1h;
+  world_.run_for(world_.between(1s, 5s));
+  const Instant lost = world_.now();
+  other_than(heir).cut_power();
+  cluster_.assign({&heir});
+  expect_all_to_be_copied_to(heir, regions);
+  EXPECT_LT(cluster_.longest_wait(lost), timers::kLostOwnersProbesInSnapshotWithin);
+}
+
 TEST_P(Followers, AMoveWaitsForTheCopyOfAnOwnerThatIsBusy) {
   Machine& heir = *cluster_.traffic[1];
   cluster_.assign({cluster_.traffic[0]});

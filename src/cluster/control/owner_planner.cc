@@ -29,6 +29,8 @@ constexpr Duration kCaughtUpWithin = 3s;
 constexpr Duration kFarBehind = 5s;
 // A follower that is further behind has more to match than a start from a checkpoint has.
 constexpr Duration kUsefulLag = 30s;
+// Beyond this it takes a new copy from the owner, as any node can.
+constexpr Duration kUsefulLagInDrain = 10s;
 // A node that lost regions by stalling gets none back for the sake of balance until this has passed, or it restarts.
 constexpr Duration kBenchedFor = 3min;
 constexpr double kMoveMargin = 0.85;
@@ -229,11 +231,12 @@ class Round {
 
   // The node that has the owner's state already, if it can take the region. Balance comes later, by a planned move.
   Taker* heir_of(const Ownership& one) {
+    const Duration useful_lag = one.owner != nullptr && one.owner->node.draining() ? kUsefulLagInDrain : kUsefulLag;
     for (auto& [index, taker] : takers_) {
       const pb::FollowerReport* report = taker.member->following(one.map, one.region);
       const bool has_state = report != nullptr && report->has_lag_ms();
       if (!has_state || taker.member == one.owner || taker.stalling || !taker.has_room_for(one)) continue;
-      const bool has_stood_still = taker.is_behind() && std::cmp_greater(report->lag_ms(), to_ms(kUsefulLag));
+      const bool has_stood_still = std::cmp_greater(report->lag_ms(), to_ms(useful_lag));
       if (!has_stood_still && (taker_of(one) == nullptr || taker.can_relieve(one))) return &taker;
     }
     return nullptr;

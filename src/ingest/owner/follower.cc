@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "base/scope_exit.h"
 #include "base/timers.h"
 #include "snapshot/dates.h"
@@ -26,6 +28,34 @@ constexpr Duration kLeastCopyPause = 2s;
 constexpr Duration kMostCopyPause = 2min;
 
 }  // namespace
+
+// A thread that yields may wait long for a core. So a takeover has a second thread finish the job, and waits for at
+// most the step that is under way.
+struct Follower::Job {
+  Job(std::shared_ptr<Tracker> state, std::vector<Replay::Turn> steps, bool makes_copy)
+      : tracker(std::move(state)), turns(std::move(steps)), copies(makes_copy) {}
+
+  Result<> go_on(bool hurries) {
+    const std::lock_guard lock{mutex};
+    const auto is_wanted = [&] { return outcome && hurries == is_hurried; };
+    while (is_wanted() && next < turns.size()) {
+      // This stays if the step throws.
+      outcome = error(Code::kUnavailable, "a step was left half done");
+      outcome = tracker->repeat(turns[next++]);
+    }
+    if (is_wanted() && copies) tracker->record_copy();
+    return outcome;
+  }
+
+  const std::shared_ptr<Tracker> tracker;
+  const std::vector<Replay::Turn> turns;
+  // Such a job is hurried from its start.
+  const bool copies;
+  std::atomic<bool> is_hurried = false;
+  std::mutex mutex;
+  size_t next = 0;
+  Result<> outcome;
+};
 
 Follower::Follower(Workshop& shop, map::Map map, RegionId region)
     : shop_(shop), map_(std::move(map)), region_(region) {}
@@ -178,6 +208,7 @@ void Follower::hear(const pb::FollowReply& reply) {
 void Follower::serve(const FollowCall& call) {
   if (!tracker_ || !call.request().to_own()) return call.reply(error(Code::kNotFound, "the node is not the owner"));
   log_.follow(call);
+  hurry_job();
   has_work_.set({});
 }
 
@@ -209,25 +240,32 @@ net::Task<> Follower::read_on() {
 
 net::Task<> Follower::run_job(std::vector<Replay::Turn> turns, bool copies) {
   const auto count = std::ssize(turns);
-  auto job = [&workers = shop_.workers, busy_s = busy_s_, tracker = tracker_, turns = std::move(turns), copies] {
-    const ScopeExit charge{
-        [&, began = workers.thread_time()] { *busy_s += to_seconds(workers.thread_time() - began); }};
-    Result<> going;
-    for (auto turn = turns.begin(); going && turn != turns.end(); ++turn) going = tracker->repeat(*turn);
-    if (copies) tracker->record_copy();
-    return going;
-  };
-  // Only a takeover waits for a follower.
-  const bool is_awaited = is_handing_over_ || log_.wants_copy();
-  const Workers::Pace pace = is_awaited ? Workers::Pace::kStarting : Workers::Pace::kFollowing;
-  job_ = shop_.workers.run(shop_.loop, std::move(job), pace);
-  const Result<> outcome = co_await *job_;
+  job_ = std::make_shared<Job>(tracker_, std::move(turns), copies);
+  job_done_ = {};
+  is_handing_over_ || log_.wants_copy() ? hurry_job() : scope_.spawn(work_on(job_, job_done_, false));
+  const Result<> outcome = co_await job_done_;
   note_outcome(outcome);
   if (!outcome) co_return;
   log_.add(tracker_->take_recorded());
   if (count > 0) as_of_ = heard_[count - 1];
   heard_.erase(heard_.begin(), heard_.begin() + count);
   has_caught_up_ |= heard_.empty();
+}
+
+void Follower::hurry_job() {
+  if (job_ && !job_->is_hurried.exchange(true)) scope_.spawn(work_on(job_, job_done_, true));
+}
+
+net::Task<> Follower::work_on(std::shared_ptr<Job> job, net::Future<Result<>> done, bool hurries) {
+  auto timed = [&workers = shop_.workers, busy_s = busy_s_, job, hurries] {
+    const ScopeExit charge{
+        [&, began = workers.thread_time()] { *busy_s += to_seconds(workers.thread_time() - began); }};
+    return job->go_on(hurries);
+  };
+  const Workers::Pace pace = hurries ? Workers::Pace::kStarting : Workers::Pace::kFollowing;
+  const Result<> outcome = co_await shop_.workers.run(shop_.loop, std::move(timed), pace);
+  // Not from here, as a takeover that has waited for it goes on to destroy this follower.
+  if (hurries == job->is_hurried) shop_.loop.post([done, outcome] { done.set(outcome); });
 }
 
 void Follower::note_outcome(const Result<>& outcome) {
@@ -247,6 +285,7 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
                                                         std::vector<std::string> urls) {
   is_handing_over_ = true;
   listening_.reset();
+  hurry_job();
   // The last owner may have sealed a round that this has yet to repeat.
   const auto is_catching_up = [this] { return tracker_ && lineage_ != 0 && !heard_.empty(); };
   for (const Instant until = scope_.now() + kStuckSourcePatience; is_catching_up() && scope_.now() < until;) {
@@ -255,7 +294,7 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   }
   repeating_.reset();
   if (job_) {
-    const Result<> outcome = co_await *job_;
+    const Result<> outcome = co_await job_done_;
     note_outcome(outcome);
   }
   const Duration period = std::chrono::milliseconds{request.hold_ms()} - timers::kOwnersHold;

@@ -50,6 +50,7 @@ class Follower {
 
  private:
   using Parcel = std::vector<std::string>;
+  struct Job;
 
   net::Task<> listen(std::string url);
   net::Task<Result<>> copy_from(std::string url, Duration patience);
@@ -62,6 +63,8 @@ class Follower {
   net::Task<> repeat_steps();
   net::Task<> read_on();
   net::Task<> run_job(std::vector<Replay::Turn> turns, bool copies);
+  void hurry_job();
+  net::Task<> work_on(std::shared_ptr<Job> job, net::Future<Result<>> done, bool hurries);
   void note_outcome(const Result<>& outcome);
   // It repeats no more steps until it has a new copy.
   void lose_track(const Error& why);
@@ -76,7 +79,8 @@ class Follower {
 
   // Only a worker may use it while there is a job.
   std::shared_ptr<Tracker> tracker_;
-  std::optional<net::Future<Result<>>> job_;
+  std::shared_ptr<Job> job_;
+  net::Future<Result<>> job_done_;
   std::optional<OwnerClock> clock_;
   // When the owner's state was as the tracker's is.
   Instant as_of_;

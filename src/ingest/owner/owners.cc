@@ -155,12 +155,14 @@ void Owners::judge_spare_time() {
   // It grows slowly, so that a node which is briefly late in every round still gets its followers.
   shop_.recovery += shop_.is_owner_behind ? kTidyEvery / 4 : -kTidyEvery;
   shop_.recovery = std::clamp(shop_.recovery, Duration{0}, kLongestRecovery);
-  shop_.is_follower_behind = false;
-  for (const auto& [key, one] : followers_) {
-    shop_.is_follower_behind |= one.follower->is_late_by(kFollowersYieldAfter);
-    if (one.follower->has_caught_up() && one.follower->is_late_by(kFollowersStarvedAfter))
-      shop_.recovery = kLongestRecovery;
-  }
+  const auto lags = [](const auto& entry) { return entry.second.follower->is_late_by(kFollowersYieldAfter); };
+  const auto is_starved = [](const auto& entry) {
+    return entry.second.follower->has_caught_up() && entry.second.follower->is_late_by(kFollowersStarvedAfter);
+  };
+  shop_.is_follower_behind = std::ranges::any_of(followers_, lags);
+  // A node that wakes from a pause finds its followers late too, until it has heard that they are no longer wanted.
+  starved_for_ = std::ranges::any_of(followers_, is_starved) ? starved_for_ + kTidyEvery : 0s;
+  if (starved_for_ > kFollowerLingers + kTidyEvery) shop_.recovery = kLongestRecovery;
 }
 
 void Owners::tidy_and_report() {

@@ -62,6 +62,8 @@ class Owners {
   Workshop shop_;
   // When the node last had a seal of every region that the view gives it.
   Instant all_sealed_ = shop_.loop.now();
+  // For how long some follower has lacked cores.
+  Duration starved_for_{};
   std::map<Key, Owner> owners_;
   std::map<Key, Following> followers_;
   // They outlast their owners, until the next has made a seal.
