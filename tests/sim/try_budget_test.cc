@@ -35,5 +35,15 @@ TEST(TryBudget, AThousandCallsHaveShortTriesAtOnce) {
   EXPECT_TRUE(budget.begin_call(now));
 }
 
+TEST(RetryThrottle, StopsAfterAHundredRefusalsUntilAnswersHaveMadeUpForThem) {
+  RetryThrottle throttle;
+  int retries = 0;
+  for (int call = 0; call < 150; ++call) retries += throttle.may_retry();
+  EXPECT_EQ(retries, 99);
+  for (int call = 0; call < 520; ++call) throttle.note_answer();
+  EXPECT_TRUE(throttle.may_retry());
+  EXPECT_FALSE(throttle.may_retry());
+}
+
 }  // namespace
 }  // namespace kestrel::sim

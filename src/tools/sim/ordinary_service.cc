@@ -42,6 +42,7 @@ struct Client {
   size_t url;
   std::variant<HttpPool, net::GrpcChannel> transport;
   SnapshotId newest = 0;
+  RetryThrottle throttle;
 };
 
 struct Thread {
@@ -201,13 +202,18 @@ class OrdinaryService final : public Service {
     net::Loop& loop = thread.loop.loop();
     const bool is_late = response ? response->status == 504 : response.error().code == Code::kDeadlineExceeded;
     if (ready_ && !response) ready_->suspect(tries->client->url, response.error());
-    const bool is_worth_it = is_retried(response) || (ready_ && is_late);
+    // The balancer passes a refusal on, so only the caller's own policy sends that call again.
+    const bool is_refused = ready_ && response && response->status == 429;
+    if (response && response->status == 200) tries->client->throttle.note_answer();
+    const bool is_worth_it =
+        is_refused ? tries->client->throttle.may_retry() : is_retried(response) || (ready_ && is_late);
     if (!is_worth_it || tries->count > retries_ || loop.now() + kRetryPause >= tries->deadline) {
       if (tries->are_short) budget_.end_short_call();
       return tries->done(response, *tries);
     }
     if (ready_) tries->client = &thread.clients[thread.random.below(thread.clients.size())];
-    loop.after(ready_ ? 0ms : kRetryPause, [this, tries = std::move(tries)]() mutable { try_once(std::move(tries)); });
+    loop.after(ready_ && !is_refused ? 0ms : kRetryPause,
+               [this, tries = std::move(tries)]() mutable { try_once(std::move(tries)); });
   }
 
   Phases phases_of(const Tries& tries, const Result<net::Response>& response, std::optional<SnapshotId> id) const {
