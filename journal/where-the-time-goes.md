@@ -213,3 +213,7 @@ The second run's findings were worked on: memory, the map's pages, the planner, 
 
 The smallest cluster for the first half is the same 18 machines. The second half needs more query and traffic machines, which are added for that step alone.
 The last two runs could not be ranked, so this one begins with a short step of a4623a82 on the same machines. It ends with a map switch, at the largest size that the disks hold.
+
+## The third run
+
+It is under way.
