@@ -241,7 +241,7 @@ class Story(Record):
             self.add(f"leg of {job}", "leg", 30, job=job, ms=700, least=700, walked=700)
         legs = dict(dwells=[0, 1_500_000], durationMs=[400_000, 9000], arrivalMs=[400_000, 1_909_000], total=409_000)
         metrics = dict(metrics=["", SECOND_SLOT], alone=[[400_000, ""], [9000, SECOND_SLOT]], profile="car")
-        self.add("tour", "tour", 110, depart=110_000, is_plain=[True, True], **legs, **metrics)
+        self.add("tour", "tour", 110, depart=110_000, age=6000, is_plain=[True, True], **legs, **metrics)
         self.add("set off", "set-off", 30, planned=700, left=700, best=700, is_same_start=True)
 
     def named_callers(self):
@@ -435,7 +435,7 @@ STORIES = [
     ("A7", lambda s: s.step(100, 130, routine=True).change("push", **FAIL)),
     ("A7", lambda s: s.step(100, 130, undated=True)),
     ("A7", lambda s: s.step(150, 180, undated=True)),
-    ("A7", lambda s: s.step(100, 130, routine=True).change("tour", depart=155_000)),
+    ("A7", lambda s: s.step(100, 130, routine=True).change("tour", depart=102_000)),
     ("A8", lambda s: s.step(100, 140, [-20] * 3).change("thin", age=10_000)),
     ("B5", lambda s: s.hold_batch_up(125).fault("kill", 210, 240, down=["i1"])),
     ("B6", lambda s: s.hold_batch_up(200).change("covered 0", "later 0", ms=FREE_FLOW_MS)),

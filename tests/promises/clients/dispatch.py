@@ -135,7 +135,7 @@ def plan_tour(roamer):
     if results and all(x.id == r.id and "moved" not in x.body for x in (r, *results)):
         found["alone"] = [[x.body.get("durationMs", 0), x.snap.get("metric", "")] for x in results]
         found["is_plain"] = [is_plain(leg, x.body["legs"][0]) for leg, x in zip(legs, results)]
-    log("tour", t0=r.t0, t1=r.t1, of=r.id, **found, profile=request["profile"], request=request)
+    log("tour", t0=r.t0, t1=r.t1, of=r.id, age=r.age, **found, profile=request["profile"], request=request)
     yield r.body
 
 

@@ -42,8 +42,9 @@ def tours(judge):
         if x.asked:
             judge.holds("G11", x.depart == x.asked, x, "it leaves at another time")
         elif judge.at(x).calm:
-            id = "A7" if "step" in judge.at(x).kinds else "G11"
-            judge.holds(id, x.t0 - 1 <= x.depart / 1000 <= x.t1 + 1, x, "it does not leave now")
+            # A node can tell that its clock is wrong only by its snapshot, and so only beyond that one's age.
+            id, doubt = ("A7", 1 + x.age / 1000) if "step" in judge.at(x).kinds else ("G11", 1)
+            judge.holds(id, x.t0 - doubt <= x.depart / 1000 <= x.t1 + doubt, x, "it does not leave now")
 
 
 def fresh_routes(judge):
