@@ -43,7 +43,7 @@ short_run(weeks none 0.1 --seed 6 --ingest 3 --query 3 --teams one --weeks
 short_run(clocks none 0.1 --seed 7 --ingest 3 --query 3 --teams one --gateways --trips --feeds-fail 60
           --faults step_minority:15,none:30,step_forward:8,step_back+kill_leader:12,clocks_apart:8)
 short_run(dispatch none 0.1 --seed 6 --ingest 3 --query 3 --teams one --dispatch --metrics --no-forecasts
-          --faults step_minority:15,kill_query:6)
+          --faults step_minority:15,kill_query:6,none:15)
 
 # Planting a bug takes a build of its own. This only sees that each still fits the source.
 file(GLOB bugs CONFIGURE_DEPENDS planted/*.patch)
