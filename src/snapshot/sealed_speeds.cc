@@ -41,14 +41,22 @@ pb::ByteChanges changes_between(std::span<const uint8_t> before, std::span<const
   return changes;
 }
 
+// A count is a call in portable code, so it takes a word at a time.
+size_t bits_set_in(std::span<const uint8_t> bytes) {
+  size_t count = 0;
+  for (uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
+    std::memcpy(&word, bytes.data(), sizeof word);
+    count += std::popcount(word);
+  }
+  return std::transform_reduce(bytes.begin(), bytes.end(), count, std::plus{}, std::popcount<uint8_t>);
+}
+
 struct Changes {
   static Result<Changes> unpack(const pb::ByteChanges& stored, size_t size) {
     Result<std::vector<uint8_t>> marks = unpack_bytes({}, stored.marks(), (size + 7) / 8);
     if (!marks) return error_of(marks);
     if (size % 8 != 0) marks->back() &= (1U << size % 8) - 1;
-    const size_t count =
-        std::transform_reduce(marks->begin(), marks->end(), size_t{0}, std::plus{}, std::popcount<uint8_t>);
-    return unpack_bytes({}, stored.steps(), count).map([&](std::vector<uint8_t> steps) {
+    return unpack_bytes({}, stored.steps(), bits_set_in(*marks)).map([&](std::vector<uint8_t> steps) {
       return Changes{std::move(*marks), std::move(steps)};
     });
   }
