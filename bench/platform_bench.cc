@@ -8,6 +8,7 @@
 #include "bench/staged.h"
 #include "cli/command.h"
 #include "net/asio/asio_loop.h"
+#include "support/map_in_parts.h"
 
 namespace kestrel::bench {
 namespace {
@@ -17,6 +18,8 @@ struct Options {
   uint64_t seed = 1;
   size_t calls = 10'000;
   int turns = 3;
+  bool is_in_parts = false;
+  size_t sorted = 1;
   std::vector<std::string> only;
 };
 
@@ -52,24 +55,31 @@ template <typename Request, typename Response>
                   }});
   }
   const double us = thread_us() - start_us;
-  KESTREL_CHECK(replies.size() > bodies.size() * 9 / 10);
+  KESTREL_CHECK(replies.size() > bodies.size() / 2);
   uint64_t digest = 0;
   for (const std::string& bytes : replies) {
     Response reply;
     KESTREL_CHECK(reply.ParseFromString(bytes));
     digest = mix64(digest ^ digest_of(reply));
   }
-  fmt::print("{} {:.2f} digest {:016x}\n", name, us / items, digest);
+  fmt::print("{} {:.2f} answered {} digest {:016x}\n", name, us / items, replies.size(), digest);
   std::fflush(stdout);
 }
 
 // Each kind lacks one more thing than the one before.
-std::vector<std::pair<std::string, Bodies>> draw_matching_calls(PlatformCalls& platform, size_t calls) {
+std::vector<std::pair<std::string, Bodies>> draw_matching_calls(PlatformCalls& platform, const Options& options) {
   std::vector<std::pair<std::string, Bodies>> kinds{
       {"via_us", {}}, {"distances_us", {}}, {"hints_us", {}}, {"plain_us", {}}};
   size_t finishing = 0;
-  for (size_t drawn = 0; drawn < calls; ++drawn) {
-    v1::MatrixRequest call = platform.matching_call();
+  std::vector<v1::MatrixRequest> calls(options.calls);
+  std::ranges::generate(calls, [&] { return platform.matching_call(); });
+  const auto square_of = [](const v1::MatrixRequest& call) {
+    constexpr double kSquaresADegree = 50;
+    return std::pair{std::floor(call.targets(0).lat() * kSquaresADegree), call.targets(0).lon()};
+  };
+  for (size_t first = 0; first < calls.size(); first += options.sorted)
+    std::ranges::sort(std::span{calls}.subspan(first, std::min(options.sorted, calls.size() - first)), {}, square_of);
+  for (v1::MatrixRequest& call : calls) {
     auto kind = kinds.begin();
     const auto add = [&] { kind++->second.push_back(call.SerializeAsString()); };
     add();
@@ -83,13 +93,28 @@ std::vector<std::pair<std::string, Bodies>> draw_matching_calls(PlatformCalls& p
     for (v1::Point& source : *call.mutable_sources()) source.clear_hint();
     add();
   }
-  fmt::print("finishing_drivers_a_call {:.1f}\n", static_cast<double>(finishing) / calls);
+  fmt::print("finishing_drivers_a_call {:.1f}\n", static_cast<double>(finishing) / calls.size());
   return kinds;
+}
+
+// As a node has it that lacks one region. The few calls that would wait for its roads stay unanswered.
+map::Map nearly_all_of(const map::Map& whole) {
+  const map::Map map = test::in_parts(whole);
+  std::vector<RegionId> held;
+  for (const RegionId region : map.regions()) {
+    map.pager()->load(map, region);
+    held.push_back(region);
+  }
+  const auto size_of = [&](RegionId region) { return map.region(region).segments.size(); };
+  held.erase(std::ranges::min_element(held, {}, size_of));
+  map.pager()->hold_only(map, held);
+  return map;
 }
 
 int run(const Options& options) {
   constexpr int kFixesBefore = 2;
-  const map::Map map = map::Map::open(options.map);
+  const map::Map whole = map::Map::open(options.map);
+  const map::Map map = options.is_in_parts ? nearly_all_of(whole) : whole;
   query::Shelf shelf;
   const query::StagedPtr staged = stage(map, options.seed);
   shelf.put(staged);
@@ -103,7 +128,7 @@ int run(const Options& options) {
     placings.push_back(call.SerializeAsString());
     fixes += call.points_size();
   }
-  const auto kinds = draw_matching_calls(platform, options.calls);
+  const auto kinds = draw_matching_calls(platform, options);
 
   const auto is_wanted = [&](const std::string& name) {
     return options.only.empty() || std::ranges::count(options.only, name) > 0;
@@ -130,6 +155,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "Picks the speeds, the fleet and the pickups");
   app.add_option("--calls", options.calls, "Matching calls of each kind")->check(CLI::PositiveNumber);
   app.add_option("--turns", options.turns, "How often each kind is timed");
+  app.add_option("--sorted", options.sorted, "Sort so many calls at a time by their pickups")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--in-parts", options.is_in_parts, "Read the map as a node does that lacks a region");
   app.add_option("--only", options.only, "Any of via_us, distances_us, hints_us, plain_us and fix_us");
 }
 

@@ -37,6 +37,8 @@ constexpr float kLeastSpreadM = 0.5F;
 constexpr uint32_t kLeastSpreadBits = std::bit_cast<uint32_t>(kLeastSpreadM);
 constexpr uint32_t kSpreadStepBits = (1U << 23) / 7;
 
+// The head starts with the time, and then the place.
+constexpr size_t kTimeDigits = 8;
 constexpr size_t kHeadDigits = 54;
 constexpr size_t kPlaceDigits = 24;
 
@@ -128,9 +130,14 @@ struct FactoredBelief {
 // A copy comes soon after its original, so it is written as the difference, and none as 0.
 constexpr size_t kCopyDigits = 2;
 
-// A map that is there in part may lack what joins a far road. On a whole map any original can be cut into pieces.
+// Any original there can be cut into pieces.
+bool is_in_whole_region(const map::Map& map, SegmentId id) {
+  return map.pager() == nullptr || map.pager()->has_region_of(map, id);
+}
+
+// A map that is there in part may lack what joins a far road.
 bool can_be_cut(const map::Map& map, Coordinate fix, map::Position at) {
-  if (map.pager() == nullptr || map.pager()->has_all()) return !map.segment(at.segment).has(map::Segment::kCopy);
+  if (is_in_whole_region(map, at.segment)) return !map.segment(at.segment).has(map::Segment::kCopy);
   return map::has_road_of(map, at.segment) && !map::is_copy(map, at.segment) &&
          is_within(fix, map::place_at(map, at), kFurthestPlaceM + 100);
 }
@@ -166,7 +173,7 @@ void add_turned_round(PieceGraph& graph, float cost, Hypotheses& hypotheses, Ent
 
 void TrailMemory::visit(auto& memory, auto& field) {
   auto& trace = memory.trace_;
-  field.template whole<8>(trace.motion_.unix_ms_);
+  field.template whole<kTimeDigits>(trace.motion_.unix_ms_);
   field.bytes(trace.motion_.place_);
   field.real(kReportedSpeedScale, trace.motion_.reported_m_s_);
   field.real(kSpeedScale, trace.motion_.speed_m_s_);
@@ -234,13 +241,21 @@ KESTREL_HOT_PATH bool TrailMemory::read(const map::Map& map, std::string_view te
   return is_sound;
 }
 
+std::optional<Coordinate> TrailMemory::place_in(std::string_view hint) {
+  const size_t mark = hint.find(map::kBeforeMemory);
+  if (mark == std::string_view::npos || hint.size() - mark <= kHeadDigits) return std::nullopt;
+  Coordinate place;
+  MemoryReader{hint.substr(mark + 1 + kTimeDigits)}.bytes(place);
+  return Coordinate::in_range(place.lon(), place.lat()) ? std::optional{place} : std::nullopt;
+}
+
 // Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment.
 [[gnu::flatten]] void TrailMemory::load_ahead(const map::Map& map, std::span<const TrailMemory* const> memories) {
-  const bool is_whole = map.pager() == nullptr || map.pager()->has_all();
   boost::container::small_vector<SegmentId, 128> segments;
   for (const TrailMemory* memory : memories) {
     for (const Whereabouts& one : memory->places_) {
-      if (is_whole || can_be_cut(map, memory->place(), one.position)) segments.push_back(one.position.segment);
+      const SegmentId id = one.position.segment;
+      if (is_in_whole_region(map, id) || can_be_cut(map, memory->place(), one.position)) segments.push_back(id);
     }
   }
   map::Loads loads;

@@ -20,6 +20,8 @@ class TrailMemory {
   // work with, and every segment is one of this profile. No road is read.
   // It takes an empty memory, and leaves that empty if it returns false.
   bool read(const map::Map& map, std::string_view text);
+  // What read() would give as place(), if a hint holds a memory. It checks nothing else, and is far quicker.
+  static std::optional<Coordinate> place_in(std::string_view hint);
   // Its numbers are rounded. Empty if no fix has been heard.
   std::string text() const;
 

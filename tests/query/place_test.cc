@@ -104,6 +104,12 @@ TEST_F(PreviousHint, PlacesAlikeInEveryCallAndInTheCheckerAndSoDoesItsHint) {
   }
 }
 
+TEST_F(PreviousHint, TellsItsPlaceWithoutBeingRead) {
+  const std::string hint = places_.of(places_.chained(car_.fixes)).hint();
+  EXPECT_EQ(match::TrailMemory::place_in(hint), car_.fixes.back().place);
+  EXPECT_FALSE(match::TrailMemory::place_in(hint.substr(0, hint.find(map::kBeforeMemory) + 20)));
+}
+
 TEST_F(PreviousHint, MayComeFromATrail) {
   car_.stand(200);
   const std::string hint = places_.of(Places::with_trail(car_.fixes)).hint();

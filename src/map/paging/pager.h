@@ -32,6 +32,10 @@ class Pager {
 
   // Whether every region is held and has been loaded. Nothing need then be asked for.
   bool has_all() const { return has_all_; }
+  // Whether a segment's region is held and has been loaded, with all the roads around it.
+  bool has_region_of(const Map& map, SegmentId id) const {
+    return has_all_ || (map.segments().contains(id) && is_loaded_[map.region_of(id).value]);
+  }
   // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
   // Pages that are merely there do not count, or far calls would keep them in use for ever.
   bool has(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {
@@ -41,7 +45,7 @@ class Pager {
     std::atomic<uint64_t>& known = ready_blocks_[Block::home_slot(block ^ kind << 26, ready_blocks_.size())];
     if (known == mark) return true;
     if (!holds_around(map, place, reach)) return false;
-    known = mark;
+    known.store(mark, std::memory_order_release);
     return true;
   }
   // These are alike, but have what is missing fetched, once: ask again while it is still wanted. They never block.

@@ -67,10 +67,8 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
         match::is_in_trail(client::place_of(fix), client::place_of(point)))
       add(fix.lon(), fix.lat());
   }
-  if (point.previous_hint().empty()) return;
-  match::TrailMemory before;
-  if (client::recall(map_.of(profile_), point, before) && match::is_in_trail(before.place(), client::place_of(point)))
-    add(before.place().lon(), before.place().lat());
+  const std::optional<Coordinate> before = match::TrailMemory::place_in(point.previous_hint());
+  if (before && match::is_in_trail(*before, client::place_of(point))) add(before->lon(), before->lat());
 }
 
 void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {
