@@ -65,7 +65,7 @@ TEST(Via, ARowIsTheSameForOnePickupAsAmongSeveral) {
       if (Random{seed, map.original_of(id).value}.chance(0.03 * (seed % 3))) closed.push_back(id);
     }
     Closures closures{map, closed};
-    closures.add_labels();
+    if (seed % 5 != 0) closures.add_labels();
     const auto any_point = [&] {
       const auto offset = static_cast<uint16_t>(random.chance(0.4) ? 0 : random.below(65536));
       return point_on(map, {SegmentId{random.below(map.segments().size())}, offset}, random.chance(0.3));

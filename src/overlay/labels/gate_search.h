@@ -216,7 +216,12 @@ class GateSearch {
       is_full_ = true;
       return 0;
     }
-    prefetch(lengths.links, lengths.lengths() - reinterpret_cast<const uint8_t*>(lengths.links));
+    // So many steps cover all but the widest leaves, and a loop of each one's own length would be mispredicted.
+    constexpr size_t kSteps = 11;
+    const auto* const start = reinterpret_cast<const uint8_t*>(lengths.links);
+    const size_t step = (lengths.lengths() - start + kCacheLine) / kSteps;
+#pragma GCC unroll 12
+    for (size_t i = 0; i <= kSteps; ++i) prefetch(start + i * step);
     for_each_vector(width, [&](uint32_t i) HWY_ATTR {
       if (i % kWidth == 0) {
         const uint32_t panel = room.panels++;

@@ -3,6 +3,32 @@
 #include "query/reply/places_in_reach.h"
 
 namespace kestrel::query {
+namespace {
+
+// Measuring so many is as quick as timing them first. A point at a junction has more.
+constexpr size_t kFewStops = 2;
+
+// As Search::best_stop, for held ends at any distance. A length costs several times as much as a time, so it measures
+// only the best. Its path's regions go in `regions`.
+std::optional<overlay::ChosenStop> measure_best(const overlay::Costs& costs, overlay::Search& search,
+                                                const overlay::End& source, std::span<const overlay::End> stops,
+                                                std::span<const uint32_t> onwards_ms, std::vector<RegionId>& regions) {
+  const std::vector<uint32_t> times_ms = search.matrix(costs, {&source, 1}, stops, false).times_ms;
+  const auto rank = [&](uint32_t stop) {
+    return std::pair{uint64_t{times_ms[stop]} + onwards_ms[stop], times_ms[stop]};
+  };
+  std::optional<uint32_t> best;
+  for (uint32_t stop = 0; stop < stops.size(); ++stop) {
+    if (std::max(times_ms[stop], onwards_ms[stop]) != overlay::kNoPath && (!best || rank(stop) < rank(*best)))
+      best = stop;
+  }
+  if (!best) return std::nullopt;
+  overlay::Matrix leg = search.matrix(costs, {&source, 1}, stops.subspan(*best, 1), true);
+  regions = std::move(leg.regions);
+  return overlay::ChosenStop{*best, times_ms[*best], leg.lengths_cm.front()};
+}
+
+}  // namespace
 
 bool PairTimes::solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> needless) {
   if (!has_pairs()) return true;
@@ -30,12 +56,14 @@ bool PairTimes::solve_for_best(const overlay::Costs& costs, overlay::Search& sea
   ShortList<overlay::TimedEnd, 4> stops;
   for (const Part& part : targets.parts()) stops.push_back({targets.end(part), onwards_ms[part.point]});
   const Part& source = sources.parts().front();
-  const std::optional<overlay::ChosenStop> best = search.best_stop(costs, sources.end(source), span_of(stops));
+  std::optional<overlay::ChosenStop> best = search.best_stop(costs, sources.end(source), span_of(stops));
+  matrix_.regions.assign(1, source.region);
+  if (!best && measures_ && stops.size() > kFewStops && sources.is_held(costs) && targets.is_held(costs))
+    best = measure_best(costs, search, sources.end(source), span_of(targets.ends()), onwards_ms, matrix_.regions);
   if (!best) return false;
   matrix_.times_ms.assign(stops.size(), overlay::kNoPath);
   matrix_.times_ms[best->index] = best->time_ms;
   matrix_.lengths_cm.assign(measures_ ? stops.size() : 0, best->length_cm);
-  matrix_.regions.assign(1, source.region);
   return true;
 }
 
