@@ -47,3 +47,4 @@ That gains 13% with 50 finishing drivers, and nothing that could be measured wit
 
 A finishing driver still costs about 10 µs, where a free one costs 1. The two trips are most of that, at 4 µs each, as each has a target of its own to climb to.
 One search that starts from both ways at once, each with its time onwards to the pickup, would halve it for a single pickup. It was not built, since it would need the routes' rule for ties a second time.
+[It has been since](near-search.md), as a search from leaf to leaf.
