@@ -1,7 +1,9 @@
 #include "node/map_copies.h"
 
+#include <spdlog/spdlog.h>
 #include <algorithm>
 #include <optional>
+
 #include <random>
 #include <thread>
 
@@ -17,6 +19,8 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kTimeToMakeRoom = 45s;
 constexpr Duration kPause = 250ms;
 constexpr size_t kSourcesInRound = 8;
+constexpr Duration kFirstPauseForIndex = 2s;
+constexpr int kSourcesOfIndex = 4;
 
 Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
   Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
@@ -76,14 +80,15 @@ class Downloader {
   }
 
   Result<> read_from(const std::string& url) {
-    if (download_.instead && !writer_) {
+    if (awaits_index_ && !writer_) {
       if (!download_.go_on(0)) fail(Code::kCanceled, "the download was given up");
-      Result<map::pb::Index> index = index_from(caller_, url, download_.map_id, kChunkTimeout);
-      if (!index && is_transient(index.error().code)) return error_of(index);
-      if (index) instead_ = download_.instead(std::move(*index));
-      if (instead_) return {};
+      if (const Result<> taken = take_index(url); !taken && is_transient(taken.error().code)) return taken;
     }
-    while (!writer_ || !writer_->is_whole()) {
+    while (!instead_ && (!writer_ || !writer_->is_whole())) {
+      if (awaits_index_ && writer_ && BootClock::now() > asked_at_ + pause_for_index_) {
+        ask_another_for_index();
+        continue;
+      }
       if (!download_.go_on(writer_ ? writer_->share_done() : 0)) fail(Code::kCanceled, "the download was given up");
       request_.set_index(writer_ ? writer_->next_index() : 0);
       const Result<pb::MapChunk> chunk = chunk_from(url);
@@ -93,6 +98,32 @@ class Downloader {
       last_answer_ = BootClock::now();
     }
     return {};
+  }
+
+  Result<> take_index(const std::string& url) {
+    Result<map::pb::Index> index = index_from(caller_, url, download_.map_id, kChunkTimeout);
+    asked_at_ = BootClock::now();
+    if (!index) {
+      why_no_index_ = fmt::format("{}: {}", url, index.error().message);
+      return error_of(index);
+    }
+    awaits_index_ = false;
+    writer_.reset();
+    instead_ = download_.instead(std::move(*index));
+    return {};
+  }
+
+  // A source that gave no index does not show that the map is small, and a whole large one takes minutes.
+  void ask_another_for_index() {
+    if (pause_for_index_ == kFirstPauseForIndex)
+      spdlog::info("map {} is being fetched whole, for lack of an index from {}", download_.map_id, why_no_index_);
+    pause_for_index_ *= 2;
+    asked_at_ = BootClock::now();
+    std::vector<std::string> urls;
+    std::ranges::sample(download_.sources(), std::back_inserter(urls), kSourcesOfIndex, random_);
+    for (const std::string& url : urls) {
+      if (const Result<> taken = take_index(url); taken || is_silence(taken.error().code)) return;
+    }
   }
 
   Result<pb::MapChunk> chunk_from(const std::string& url) const {
@@ -107,6 +138,10 @@ class Downloader {
   pb::MapChunkRequest request_;
   std::optional<ChunkWriter> writer_;
   std::optional<map::Map> instead_;
+  bool awaits_index_ = download_.instead != nullptr;
+  std::string why_no_index_;
+  Instant asked_at_;
+  Duration pause_for_index_ = kFirstPauseForIndex;
   Instant last_answer_ = BootClock::now();
 };
 

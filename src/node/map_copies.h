@@ -19,7 +19,8 @@ struct Download {
   std::function<bool(double)> go_on = [](double) { return true; };
   // As for ChunkWriter.
   uint64_t reserve_bytes = 0;
-  // If it is set, it gets the index of a large map first. A map that it gives ends the download.
+  // If it is set, it gets the index of a large map as soon as a source gives one. A map that it gives ends the
+  // download.
   std::function<std::optional<map::Map>(map::pb::Index)> instead;
   // Whether a source that lacks the file is to ask the ingest nodes, which the caller may be unable to reach.
   bool pass_on = false;

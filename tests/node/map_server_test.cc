@@ -1,6 +1,8 @@
 #include "node/map_server.h"
 
+#include "map/paging/index.h"
 #include "net/echo_server.h"
+#include "node/map_copies.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/views.h"
@@ -52,6 +54,37 @@ TEST(MapServer, PassesChunksOnFromOneIngestNodeForAsLongAsThatGivesThem) {
   second.is_working = false;
   EXPECT_TRUE(caller.call(url, kMapChunk, request, net::kPatience));
   node.server.stop();
+}
+
+TEST(MapDownload, GivesUpTheWholeFileOnceASourceHasItsIndex) {
+  const test::TempDir data;
+  prepare::build_map(test::grid_network(2, 2), {}, data / "own.map");
+  const map::Map map = map::Map::open(data / "own.map");
+  std::filesystem::copy_file(data / "own.map", data / "long.map");
+  std::filesystem::resize_file(data / "long.map", 64 << 20);
+  ChunkReader file{data / "long.map"};
+  std::atomic<bool> has_begun = false;
+  net::EchoServer source;
+  source.router.handle(kMapChunk, [&](const auto& call) {
+    call.reply(has_begun.exchange(true) ? error(Code::kResourceExhausted, "busy") : file.read(0));
+  });
+  source.router.handle(kMapIndex, [&](const auto& call) {
+    pb::MapIndex reply;
+    reply.set_index(map::to_bytes(map::index_of(map)));
+    call.reply(has_begun ? Result<pb::MapIndex>{reply} : error(Code::kNotFound, "none yet"));
+  });
+  const std::string url = source.start();
+
+  const Instant deadline = BootClock::now() + 20s;
+  const Download download{.file = data / "fetched.map",
+                          .map_id = map.id(),
+                          .sources = [&] { return std::vector{url}; },
+                          .go_on = [&](double) { return BootClock::now() < deadline; },
+                          .instead = [&](const map::pb::Index&) { return std::optional{map}; }};
+  EXPECT_EQ(download_map(net::LoopThread{"caller"}, download).id(), map.id());
+  EXPECT_TRUE(has_begun);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator{data.path()}, {}), 2);
+  source.server.stop();
 }
 
 }  // namespace
