@@ -1,5 +1,7 @@
 #include "client/withdrawals.h"
 
+#include <fmt/format.h>
+
 #include <random>
 
 namespace kestrel::client {

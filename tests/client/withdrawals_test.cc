@@ -49,6 +49,7 @@ class PassedCalls : public testing::Test {
   }
   std::vector<bool> withdrawn() const {
     std::vector<bool> each;
+    each.reserve(watches_.size());
     for (const WithdrawnCalls::Watch& watch : watches_) each.push_back(watch.is_withdrawn());
     return each;
   }

@@ -13,8 +13,7 @@ namespace {
 constexpr int kSliceToReading = 3;
 constexpr Duration kLongestSliceWhenBehind = 15ms;
 // A call that is passed on waits out a slice three times, and a balancer gives it 80 ms. So slices are short until this
-// long after the last matching call that was passed on, or whose caller's own are not too many. They are short for
-// callers who give up as early, too.
+// long after the last matching call of a caller whose own are not too many.
 constexpr Duration kLongestSliceBesideMatching = 3ms;
 constexpr Duration kMatchingExpectedFor = 250ms;
 // Reading that takes longer is mostly matching calls, which need the time.
@@ -206,19 +205,21 @@ void CallQueue::end_turn() {
 
 Duration CallQueue::longest_slice(Instant now) const {
   const bool expects_matching = any_lines([&](const Lines& lines) {
-    if (lines.matching.has_hurried_callers()) return true;
     return lines.matching.is_calm() && now - lines.last_matching_arrival < kMatchingExpectedFor;
   });
-  return expects_matching || now - last_passed_arrival_ < kMatchingExpectedFor ? kLongestSliceBesideMatching
-                                                                               : kLongestSliceWhenBehind;
+  return expects_matching ? kLongestSliceBesideMatching : kLongestSliceWhenBehind;
 }
 
 // A line that is not calm gives way to reading, since the calls in the sockets are newer than any that it has. A calm
 // one does not, as those may be another caller's flood.
 CallQueue::Slice CallQueue::matching_slice(Duration reading, bool is_round_over, Instant now) {
   const bool is_calm = !any_lines([](const Lines& lines) { return !lines.matching.is_calm(); });
-  const Duration whole =
-      std::clamp(kSliceToReading * reading, kMatchingSlice, is_calm ? kLongestSliceWhenBehind : longest_slice(now));
+  Duration longest = is_calm ? kLongestSliceWhenBehind : longest_slice(now);
+  // Slices are short too for calls that are passed on or whose callers give up early, but not shorter than the reading.
+  const bool is_in_hurry = now - last_passed_arrival_ < kMatchingExpectedFor ||
+                           any_lines([](const Lines& lines) { return lines.matching.has_hurried_callers(); });
+  if (!is_calm && is_in_hurry) longest = std::min(longest, std::max(kLongestSliceBesideMatching, reading));
+  const Duration whole = std::clamp(kSliceToReading * reading, kMatchingSlice, longest);
   if (is_round_over || is_calm) {
     owed_to_matching_ = whole;
   } else {
