@@ -1,3 +1,5 @@
+#include <link.h>
+#include <linux/mman.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -6,15 +8,13 @@
 #include <csignal>
 #include <map>
 #include <regex>
+#include <span>
 #include <sstream>
 
 #include "base/error.h"
 #include "base/printable.h"
 #include "base/text.h"
 #include "cli/command.h"
-
-// The linker's names for where the program begins, and where its code ends.
-extern "C" char __executable_start, etext;  // NOLINT(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace kestrel::cli {
 namespace {
@@ -72,6 +72,17 @@ void print_failure(std::string_view message) {
   for (const std::string_view line : split(message, '\n')) fmt::print(stderr, "{}\n", printable(line));
 }
 
+// For the first object, which is the program. These are only hints. See this folder's CMakeLists.txt.
+int put_code_in_huge_pages(dl_phdr_info* program, size_t /*size*/, void* /*data*/) {
+  for (const auto& segment : std::span{program->dlpi_phdr, program->dlpi_phnum}) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    auto* const code =
+        reinterpret_cast<void*>(program->dlpi_addr + segment.p_vaddr);  // NOLINT(performance-no-int-to-ptr)
+    for (const int advice : {MADV_HUGEPAGE, MADV_POPULATE_READ, MADV_COLLAPSE}) madvise(code, segment.p_memsz, advice);
+  }
+  return 1;
+}
+
 int run(int argc, char** argv) {
   CLI::App root{"Exact travel times under live traffic.", "kestrel"};
   root.failure_message(describe_mistake);
@@ -100,8 +111,7 @@ int run(int argc, char** argv) {
 }  // namespace kestrel::cli
 
 int main(int argc, char** argv) {
-  // Only a hint, for code that is not in the page cache yet. See this folder's CMakeLists.txt.
-  madvise(&__executable_start, &etext - &__executable_start, MADV_HUGEPAGE);
+  dl_iterate_phdr(kestrel::cli::put_code_in_huge_pages, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("kestrel"));
   try {
