@@ -62,6 +62,23 @@ TEST_P(TightRoom, ADrainEndsAndLeavesNoRegionUnservedMeanwhile) {
   }
 }
 
+// The five nodes that are left have room for two and a quarter copies of the map.
+TEST(TightSpares, AfterALossThirdCopiesGiveWayToSecondOnes) {
+  for (int node = 0; node < 6; ++node) {
+    const std::string name = fmt::format("query-{}", node);
+    SCOPED_TRACE(name);
+    SimulatedCluster cluster{1,
+                             {.query = 6, .regions = kRegions, .max_segments = 3'650'000, .largest_region = 1'000'000}};
+    cluster.world.run_for(60s);
+    cluster.machine(name).cut_power();
+    cluster.world.run_for(60s);
+    for (const pb::RegionPlacement& region : cluster.view().layout().regions()) EXPECT_GE(region.replicas_size(), 2);
+    const uint64_t moves = cluster.moves;
+    cluster.world.run_for(60s);
+    EXPECT_EQ(cluster.moves, moves);
+  }
+}
+
 TEST(TightDrain, EndsThoughTwoFullNodesMustSwapRegions) {
   // Only 1.5 + 1.33 + 0.67 and 1.5 + 1 + 0.8 million segments fit on two nodes.
   SimulatedCluster cluster{1, {.query = 3, .regions = 6, .max_segments = 3'600'000, .largest_region = 1'500'000}};

@@ -26,6 +26,36 @@ void add_spare_copy(Ledger& ledger, ReplicaSet& set, size_t copies) {
   if (taker != nullptr) ledger.give(set, taker).fills_gap = true;
 }
 
+// Whether the member's copy has few calls, and two others in different places would go on serving.
+bool is_idle_third(const Ledger& ledger, const Member* member, const ReplicaSet& set) {
+  const auto stays_apart = [&](const Domains& domains) {
+    return stays_spread(member, set, domains) || set.spread_over(domains, member).size() > 1;
+  };
+  const auto serves = [](const Holder& holder) { return holder.counts() && holder.serving; };
+  return set.holders.size() > 2 && std::ranges::all_of(set.holders, serves) && ledger.team_copies(set) > 1 &&
+         stays_apart(ledger.zones()) && stays_apart(ledger.machines()) &&
+         set.usual_load_on(*member) < kLull * member->threads();
+}
+
+// Third copies may fill the room that second ones need after a node has gone. Only one gives way for each, so that the
+// room comes free at once, and no other third copy takes a part of it.
+void make_room_for_second_copy(Ledger& ledger, const ReplicaSet& set) {
+  const auto excess_on = [&](const Member* one) { return ledger.stock(one).kept + set.segments - most_segments(*one); };
+  Team members = ledger.team();
+  std::erase_if(members, [&](const Member* one) { return !ledger.may_take(one, set); });
+  std::ranges::stable_partition(members, [&](const Member* one) { return ledger.adds_zone(one, set); });
+  for (const Member* member : members) {
+    if (excess_on(member) <= 0) return ledger.reserve_room(set, member);
+  }
+  for (const Member* member : members) {
+    for (ReplicaSet* other : least_needed_first(ledger, member)) {
+      if (other->segments < excess_on(member) || !is_idle_third(ledger, member, *other)) continue;
+      ledger.release(*other, member);
+      return ledger.reserve_room(set, member);
+    }
+  }
+}
+
 }  // namespace
 
 void cover(Ledger& ledger) {
@@ -43,6 +73,12 @@ void cover(Ledger& ledger) {
 void add_spare_copies(Ledger& ledger) {
   for (size_t copies = 1; copies <= ledger.least_replicas(); ++copies) {
     for (ReplicaSet* set : ledger.largest_first()) add_spare_copy(ledger, *set, copies);
+    if (copies != 2) continue;
+    for (const ReplicaSet* set : ledger.largest_first()) {
+      // A holder that lags may catch up, and the room would have been made in vain.
+      if (set->counted() == 1 && ledger.team_copies(*set) == 1 && std::ranges::none_of(set->holders, &Holder::stuck))
+        make_room_for_second_copy(ledger, *set);
+    }
   }
 }
 

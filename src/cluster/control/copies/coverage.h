@@ -8,7 +8,8 @@ namespace kestrel::cluster {
 // Gives the team each region that it lacks.
 void cover(Ledger& ledger);
 
-// Where teams are few, or share zones or machines, regions get further copies wherever there is room.
+// Where teams are few, or share zones or machines, regions get further copies wherever there is room. In the team
+// that the ledger is turned to, third copies give way to second ones.
 void add_spare_copies(Ledger& ledger);
 
 // Nodes come one by one, and the first are given the regions of the rest. They need not go on loading those.
