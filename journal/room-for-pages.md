@@ -1,5 +1,7 @@
 # Room for the map's pages
 
+The rule here has been replaced by [a measured budget](one-budget.md).
+
 ## The problem
 
 In the second run at 120 M segments, query nodes of 31 GB held 12 to 16 regions each, and grew to 21 to 24 GB of their own. Each needed 5 GB of the 14 GB map for its regions, but had fetched 12.

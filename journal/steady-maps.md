@@ -18,6 +18,8 @@ A read lease makes the kernel hold up any `open` for writing, and any truncation
 at the same address. So the usual case costs nothing, neighbours share as before, and the rare writer costs one copy. An earlier look at leases gave up because nodes write to `ID.parts`.
 That file is now only a cache: its pages are checked, and then copied to a file with no name, which the kernel can evict as before.
 
+A node that has that file to itself now [takes a write lease on it](one-budget.md#writing-once), and needs no copy.
+
 **What stays.**
 
 - The kernel takes a lease away after 45 s. A process that was paused for that long finds that as soon as it wakes, and ends.
