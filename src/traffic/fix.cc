@@ -80,8 +80,15 @@ float linear_value(int64_t code, float step) { return code == 0 ? Fix::kUnknown 
 
 uint64_t accuracy_code(float accuracy_m) {
   if (!(accuracy_m >= 0)) return 0;
-  uint64_t code = 1;
-  for (size_t i = 2; i < kAccuracies.size(); ++i) code += accuracy_m > (kAccuracies[i - 1] + kAccuracies[i]) / 2;
+  // A search by halves, with no branch. Each code but the first begins halfway from the one before.
+  static constexpr auto kBeginsAbove = [] {
+    std::array<float, kAccuracies.size()> bounds{-1, -1};
+    for (size_t i = 2; i < bounds.size(); ++i) bounds[i] = (kAccuracies[i - 1] + kAccuracies[i]) / 2;
+    return bounds;
+  }();
+  uint64_t code = 0;
+  for (size_t half = kBeginsAbove.size() / 2; half > 0; half /= 2)
+    code += accuracy_m > kBeginsAbove[code + half] ? half : 0;
   return code;
 }
 

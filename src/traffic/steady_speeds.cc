@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -14,10 +16,18 @@ constexpr uint32_t kLargeMs = 10'000;
 // Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a half, and so
 // its code by over a quarter, or the wait by over 4 s.
 bool may_be_large(map::Speed old_speed, map::Speed speed, map::Wait old_wait, map::Wait wait) {
-  const auto step = [](uint8_t a, uint8_t b) { return static_cast<uint8_t>(std::max(a, b) - std::min(a, b)); };
-  const auto slower = std::min(old_speed.code, speed.code);
+  const auto step = [](uint8_t a, uint8_t b) { return static_cast<uint8_t>(a > b ? a - b : b - a); };
+  const uint8_t slower = old_speed.code < speed.code ? old_speed.code : speed.code;
   const bool has_moved = step(old_speed.code, speed.code) > static_cast<uint8_t>(slower / 4);
-  return has_moved || step(old_wait.seconds, wait.seconds) > 4;
+  const bool has_waited = step(old_wait.seconds, wait.seconds) > 4;
+  return has_moved || has_waited;
+}
+
+// Bytes may alias anything, so the compiler uses lanes only if it is told that these do not.
+KESTREL_HOT_PATH void mark_suspects(const map::Speed* old_speeds, const map::Speed* speeds, const map::Wait* old_waits,
+                                    const map::Wait* waits, size_t count, uint8_t* __restrict marks) {
+  for (size_t at = 0; at < count; ++at)
+    marks[at] = may_be_large(old_speeds[at], speeds[at], old_waits[at], waits[at]) ? 1 : 0;
 }
 
 // A search of text is done in lanes.
@@ -86,8 +96,8 @@ void SteadySpeeds::pass_urgent(const Estimate& estimate) {
   std::array<uint8_t, 4096> is_suspect;
   for (size_t first = 0; first < speeds_.size(); first += is_suspect.size()) {
     const size_t count = std::min(is_suspect.size(), speeds_.size() - first);
-    for (size_t at = first; at < first + count; ++at)
-      is_suspect[at - first] = may_be_large(speeds_[at], estimate.speeds[at], waits_[at], estimate.waits[at]) ? 1 : 0;
+    mark_suspects(&speeds_[first], &estimate.speeds[first], &waits_[first], &estimate.waits[first], count,
+                  is_suspect.data());
     for_each_place_of(1, {is_suspect.data(), count}, [&](size_t at) {
       if (is_large_change(estimate, first + at)) pass(first + at);
     });

@@ -230,7 +230,7 @@ Estimate Flow::estimate(const Places& places) {
 Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade) {
   constexpr size_t kNsPerSegment = 20;
   Estimate estimate{free_flow_, std::vector<uint8_t>(segments_.size())};
-  estimate.waits.assign(segments_.size(), {});
+  estimate.waits.resize(segments_.size());
   const auto is_at_free_flow = [this](const Zones::Zone& zone) { return is_free(zone, expected_); };
   if (bare_.empty() && !std::ranges::all_of(zones_.all(), is_at_free_flow)) {
     bare_.reserve(segments_.size());

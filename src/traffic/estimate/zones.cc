@@ -142,15 +142,26 @@ void Zones::link_patches() {
 }
 
 std::vector<Zones::Evidence> Zones::pool(Evidence Patch::* kind) const {
-  std::vector<Evidence> pooled(patches_.size());
+  // With two spare lanes, each neighbour is one multiplication and one addition.
+  using Lanes = float __attribute__((vector_size(32), aligned(alignof(float))));
+  struct Sum {
+    Lanes lanes{};
+  };
+  static_assert(kRoadGroups == 3);
+  std::vector<Sum> sums(patches_.size());
   for (const Patch& patch : patches_) {
     const Evidence own = patch.*kind;
     float weight = 0;
     for (const Tally& group : own) weight += group.weight;
     if (weight == 0) continue;
     const float scale = kMostPatchWeight / (kMostPatchWeight + weight);
-    for (const auto& [index, say] : patch.neighbours) add_scaled(own, say * scale, pooled[index]);
+    const Lanes more{own[0].sum, own[0].weight, own[1].sum, own[1].weight, own[2].sum, own[2].weight};
+    Sum* const all = sums.data();
+    for (const auto& [index, say] : patch.neighbours) all[index].lanes += more * (say * scale);
   }
+  std::vector<Evidence> pooled;
+  pooled.reserve(sums.size());
+  for (const auto& [sum] : sums) pooled.push_back({{{sum[0], sum[1]}, {sum[2], sum[3]}, {sum[4], sum[5]}}});
   return pooled;
 }
 
