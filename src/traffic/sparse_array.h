@@ -37,8 +37,10 @@ class SparseArray {
   bool has(uint32_t index) const { return (block_of(index).present & bit_of(index)) != 0; }
   const T& operator[](uint32_t index) const { return has(index) ? *place_of(index) : kBlank; }
   T& edit(uint32_t index) {
-    if (!has(index)) insert(index);
-    return *place_of(index);
+    // Only a caller's own code counts bits with one instruction, if it is a hot path.
+    const size_t place = place_of(index) - block_of(index).items;
+    if (!has(index)) insert(index, place, block_of(index).size());
+    return block_of(index).items[place];
   }
   Run run(uint32_t first, uint32_t count) {
     const uint64_t present = block_of(first).present >> first % kBlockItems & UINT64_MAX >> (kBlockItems - count);
@@ -138,15 +140,15 @@ class SparseArray {
     return block_of(index).items + std::popcount(block_of(index).present & (bit_of(index) - 1));
   }
 
-  [[gnu::noinline]] void insert(uint32_t index) {
+  [[gnu::noinline]] void insert(uint32_t index, size_t place, size_t size) {
     // All blocks grow together, so small holes find no takers in the end.
     if (room_.all > room_.taken + room_.taken / 8 + kBlockItems) close_holes();
     Block& block = blocks_[index / kBlockItems];
-    const std::span old{block.items, block.size()};
-    const auto before = old.first(place_of(index) - old.data());
+    const std::span old{block.items, size};
+    const auto before = old.first(place);
     if (old.size() % kStep == 0) {
-      std::ranges::copy(before, block.items = room_.take(block.steps() + 1));
-      room_.give_back(old.data(), block.steps());
+      std::ranges::copy(before, block.items = room_.take(old.size() / kStep + 1));
+      room_.give_back(old.data(), old.size() / kStep);
     }
     std::ranges::copy_backward(old.subspan(before.size()), block.items + old.size() + 1);
     block.items[before.size()] = {};

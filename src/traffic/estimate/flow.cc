@@ -73,7 +73,7 @@ void Flow::expect(Expected expected) {
 Road& Flow::add_road(uint32_t index) {
   Road& road = roads_.edit(index) = Road::of(map_.segment(segments_[index]));
   const float zone_pace = expected_.is_vendors(index) ? 1 : zones_.of(index).pace[road.group];
-  road.expected_1024ths = Road::in_1024ths(presumed_pace(zone_pace, usual(index).pace, expected_));
+  road.expected_1024ths = Road::in_1024ths(presumed_pace(zone_pace, usual(index).pace, !expected_.roads.empty()));
   return road;
 }
 
@@ -229,7 +229,10 @@ Estimate Flow::estimate(const Places& places) {
 // One pass over the roads, with the zones' paces from the estimate before.
 Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade) {
   constexpr size_t kNsPerSegment = 20;
-  Estimate estimate{free_flow_, std::vector<uint8_t>(segments_.size())};
+  Estimate estimate{.evidence = std::vector<uint8_t>(segments_.size())};
+  // A new vector would be filled byte by byte.
+  estimate.speeds.resize(segments_.size());
+  estimate.speeds = free_flow_;
   estimate.waits.resize(segments_.size());
   const auto is_at_free_flow = [this](const Zones::Zone& zone) { return is_free(zone, expected_); };
   if (bare_.empty() && !std::ranges::all_of(zones_.all(), is_at_free_flow)) {

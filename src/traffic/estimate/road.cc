@@ -24,6 +24,8 @@ constexpr float kSlowestVendorsSample = 2.5F;
 
 // Every estimate reads all roads, so four are worked on at once.
 constexpr size_t kRoadLanes = 4;
+// Those that nobody has driven need no gathering, so more fit.
+constexpr uint32_t kPresumedLanes = 8;
 using Floats = float __attribute__((vector_size(kRoadLanes * sizeof(float))));
 using Wholes = int32_t __attribute__((vector_size(kRoadLanes * sizeof(int32_t))));
 using Block = std::array<Floats, kRoadLanes>;
@@ -37,18 +39,28 @@ constexpr auto kMetresPerSecond = [] {
 constexpr std::array kWaitPriorWeights{kWaitPriorWeight, kSignalPriorWeight};
 
 Floats in_lanes(auto value_at) { return Floats{value_at(0), value_at(1), value_at(2), value_at(3)}; }
-Floats greater(Floats a, Floats b) { return a > b ? a : b; }
+template <typename Number>
+Number greater(Number a, Number b) {
+  return a > b ? a : b;
+}
 
-Floats by_group(Wholes groups, const Zones::Paces& values) {
+int32_t truncated(float value) { return static_cast<int32_t>(value); }
+Wholes truncated(Floats values) { return __builtin_convertvector(values, Wholes); }
+float as_float(int32_t value) { return static_cast<float>(value); }
+Floats as_float(Wholes values) { return __builtin_convertvector(values, Floats); }
+
+float by_group(int32_t group, const Zones::Paces& values) {
   static_assert(kRoadGroups == 3);
-  const Floats other = groups == 1 ? Floats{} + values[1] : Floats{} + values[2];
-  return groups == 0 ? Floats{} + values[0] : other;
+  const auto [highways, main_roads, side_streets] = values;
+  const float other = group == kMainRoads ? main_roads : side_streets;
+  return group == kHighways ? highways : other;
 }
 
 // Rounds down to between 0 and `most`.
-Wholes whole(Floats values, float most) {
-  values = greater(values, Floats{});
-  return __builtin_convertvector(values < most ? values : Floats{} + most, Wholes);
+template <typename Number>
+auto whole(Number values, float most) {
+  values = greater(values, Number{});
+  return truncated(values < most ? values : Number{} + most);
 }
 
 // As Speed::from_kmh, whose code never changes within a quarter of a km/h.
@@ -62,16 +74,32 @@ static_assert(std::ranges::all_of(std::views::iota(0, 1024), [](int quarters) {
 }));
 
 // As kMetresPerSecond.
-Floats metres_per_second_of(Wholes codes) {
-  return __builtin_convertvector(codes <= 120 ? codes : (codes - 60) * 2, Floats) * metres_per_second({1});
+float metres_per_second_of(int32_t code) {
+  return as_float(code <= 120 ? code : (code - 60) * 2) * metres_per_second({1});
 }
 
-// Stores the lowest byte of each of the first lanes.
-void store_bytes(Wholes values, size_t count, void* to) {
+// That of the speed, and the wait's seconds.
+template <typename Number>
+auto codes_of(Number length_m, Number moving_s, Number wait_s) {
+  // A wait has whole seconds and no sign, so the rest of it is spread over the road.
+  const auto seconds = whole(wait_s + 0.5F, map::Wait::kMaxSeconds);
+  const Number rest_s = wait_s - as_float(seconds);
+  const Number kmh = 3.6F * length_m / greater(moving_s + rest_s, moving_s / 2);
+  return std::pair{speed_code_of(whole(kmh * 4, kMostQuarterKmh)), seconds};
+}
+
+// Stores the lowest byte of each code as a speed, and the next as a wait.
+void store_bytes(const std::array<int32_t, 1>& codes, map::Speed* speeds, map::Wait* waits) {
+  speeds->code = static_cast<uint8_t>(codes[0]);
+  waits->seconds = static_cast<uint8_t>(codes[0] >> 8);
+}
+void store_bytes(const std::array<int32_t, kPresumedLanes>& codes, void* speeds, void* waits) {
   using Bytes = uint8_t __attribute__((vector_size(sizeof(Wholes))));
-  const auto all = std::bit_cast<Bytes>(values);
-  const auto lowest = __builtin_shufflevector(all, all, 0, 4, 8, 12);
-  std::memcpy(to, &lowest, count);
+  const auto [low, high] = std::bit_cast<std::array<Bytes, 2>>(codes);
+  const Bytes both = __builtin_shufflevector(low, high, 0, 4, 8, 12, 16, 20, 24, 28, 1, 5, 9, 13, 17, 21, 25, 29);
+  const auto [lowest, next] = std::bit_cast<std::array<uint64_t, 2>>(both);
+  std::memcpy(speeds, &lowest, sizeof lowest);
+  std::memcpy(waits, &next, sizeof next);
 }
 
 // Paces have no upper bound, so a standstill that was expected would outweigh any number of cars that drive through.
@@ -125,11 +153,14 @@ class RoadPass {
   // Call it first. Picking out the roads that nobody has driven would take longer than presuming the others' speeds
   // too.
   void take_undriven(uint32_t first, uint32_t count, uint64_t driven, const BareRoad* segments) const {
-    if (count < kRoadLanes) return presume(segments, first, count);
-    constexpr uint64_t kAllLanes = (1 << kRoadLanes) - 1;
-    for (uint32_t next = 0; next < count; next += kRoadLanes) {
-      const uint32_t at = std::min<uint32_t>(next, count - kRoadLanes);
-      if ((driven >> at & kAllLanes) != kAllLanes) presume(segments, first + at, kRoadLanes);
+    if (count < kPresumedLanes) {
+      for (uint32_t at = first; at < first + count; ++at) presume<1>(segments, at);
+      return;
+    }
+    constexpr uint64_t kAllLanes = (1 << kPresumedLanes) - 1;
+    for (uint32_t next = 0; next < count; next += kPresumedLanes) {
+      const uint32_t at = std::min<uint32_t>(next, count - kPresumedLanes);
+      if ((driven >> at & kAllLanes) != kAllLanes) presume<kPresumedLanes>(segments, first + at);
     }
   }
 
@@ -175,32 +206,42 @@ class RoadPass {
     return replaced > 0 && from_week > most ? most : from_week;
   }
 
-  // Sets what `estimate` would give for roads with no evidence, for up to four segments in a row.
-  void presume(const BareRoad* segments, uint32_t first, size_t count) const {
-    Wholes roads{};
-    std::memcpy(&roads, segments + first, count * sizeof(BareRoad));
-    const auto in_row = [=](auto value_at) {
-      return in_lanes([&](size_t lane) { return value_at(first + std::min(lane, count - 1)); });
+  // Sets what `estimate` would give for roads with no evidence, for so many segments in a row.
+  template <uint32_t kCount>
+  void presume(const BareRoad* segments, uint32_t first) const {
+    std::array<int32_t, kCount> roads, codes;
+    std::memcpy(&roads, segments + first, sizeof roads);
+    const auto with = [&](auto usual_of, auto replaced_of, bool has_expected, bool is_learned) {
+      const Zones::Paces paces = zone_.pace, shares = zone_.wait_share;
+      // The compiler makes this loop one pass over as many lanes as the processor has, unless it has unrolled it first.
+      // A flag that is not constant would stop that, so each case has its own copy.
+#pragma GCC unroll 1
+      for (uint32_t lane = 0; lane < kCount; ++lane) {
+        const int32_t road = roads[lane];
+        const float length_m = greater(static_cast<float>(road >> BareRoad::kLengthShift) / 100, Road::kShortestM);
+        const float free_flow_s = length_m / metres_per_second_of(road & UINT8_MAX);
+        const int32_t group = road >> BareRoad::kGroupShift & 3;
+        const float zone_pace = by_group(group, paces), zone_share = by_group(group, shares);
+        const float replaced_pace = replaced_of(lane);
+        const auto [usual_pace, usual_s] = usual_of(lane);
+        const float pace = presumed_pace(replaced_pace > 0 ? 1 : zone_pace, usual_pace, has_expected);
+        const float share = replaced_pace > 0 ? 0 : zone_share;
+        const float wait_s = prior_wait_s(is_learned, usual_s, share, free_flow_s);
+        const auto [speed, wait] = codes_of(length_m, pace * free_flow_s, wait_s);
+        codes[lane] = speed | wait << 8;
+      }
     };
-    const Floats length_cm = __builtin_convertvector(roads >> BareRoad::kLengthShift, Floats);
-    const Floats length_m = greater(length_cm / 100, Floats{} + Road::kShortestM);
-    const Floats free_flow_s = length_m / metres_per_second_of(roads & UINT8_MAX);
-    const Wholes groups = roads >> BareRoad::kGroupShift & 3;
-    Floats zone_pace = by_group(groups, zone_.pace);
-    Floats zone_share = by_group(groups, zone_.wait_share);
-    if (has_vendor_)
-      spare_vendors_roads(in_row([this](size_t at) { return expected_.replaced_paces[at]; }), zone_pace, zone_share);
-    Floats usual_pace = Floats{} + history::Going{}.pace;
-    Floats usual_s = Floats{} + history::Going{}.wait_s;
-    if (!expected_.roads.empty()) {
-      usual_pace = in_row([this](size_t at) { return expected_.roads[at].pace; });
-      usual_s = in_row([this](size_t at) { return expected_.roads[at].wait_s; });
+    if (expected_.roads.empty()) {
+      with([](size_t) { return history::Going{}; }, [](size_t) { return 0.F; }, false, false);
+    } else {
+      const history::Going* const usual = &expected_.roads[first];
+      std::array<float, kCount> replaced{};
+      if (has_vendor_) std::memcpy(&replaced, &expected_.replaced_paces[first], sizeof replaced);
+      const auto usual_of = [=](size_t lane) { return history::Going{usual[lane].pace, usual[lane].wait_s}; };
+      const auto replaced_of = [&](size_t lane) { return replaced[lane]; };
+      is_learned_ ? with(usual_of, replaced_of, true, true) : with(usual_of, replaced_of, true, false);
     }
-    const Floats pace = presumed_pace(zone_pace, usual_pace, expected_);
-    const auto [speeds, waits] = codes_of(
-        {length_m, pace, pace * free_flow_s, prior_wait_s(is_learned_, usual_s, zone_share, free_flow_s), Floats{}});
-    store_bytes(speeds, count, &out_.speeds[first]);
-    store_bytes(waits, count, &out_.waits[first]);
+    store_bytes(codes, &out_.speeds[first], &out_.waits[first]);
   }
 
   Means estimate(std::span<Road> roads, size_t first, size_t count, Sums& sums) const {
@@ -226,7 +267,7 @@ class RoadPass {
     const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
     const Floats scale = 1 / (pace.weight + prior_weight_);
-    Floats prior = presumed_pace(zone_pace, usual_pace, expected_);
+    Floats prior = presumed_pace(zone_pace, usual_pace, !expected_.roads.empty());
     if (!expected_.roads.empty()) prior = refuted_by(pace, prior);
     const Floats mean_pace = (pace.sum + prior * prior_weight_) * scale;
     const Floats mean_wait_s =
@@ -249,19 +290,11 @@ class RoadPass {
     std::memcpy(&column[first], &values, sizeof values);
   }
 
-  // Those of the speeds, and the waits' seconds.
-  static std::pair<Wholes, Wholes> codes_of(const Means& mean) {
-    // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-    const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
-    const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
-    const Floats kmh = 3.6F * mean.length_m / greater(mean.moving_s + rest_s, mean.moving_s / 2);
-    return {speed_code_of(whole(kmh * 4, kMostQuarterKmh)), seconds};
-  }
-
   void publish_speeds() const {
     Column wait_s, codes;
     for (size_t first = 0; first < count_; first += kRoadLanes) {
-      const auto [speeds, seconds] = codes_of(means_[first / kRoadLanes]);
+      const Means& mean = means_[first / kRoadLanes];
+      const auto [speeds, seconds] = codes_of(mean.length_m, mean.moving_s, mean.wait_s);
       store(seconds, first, wait_s);
       store(speeds, first, codes);
     }

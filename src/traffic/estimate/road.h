@@ -14,9 +14,9 @@ namespace kestrel::traffic {
 // The pace of a road with no probes. Where delays that were expected stay away, its zone's pace is far below 1. That
 // takes away the road's own delay, and no more.
 template <typename Number>
-Number presumed_pace(Number zone_pace, Number usual_pace, const Expected& expected) {
+Number presumed_pace(Number zone_pace, Number usual_pace, bool has_expected) {
   const Number pace = zone_pace * usual_pace;
-  if (expected.roads.empty()) return pace;
+  if (!has_expected) return pace;
   const Number least = usual_pace < 1 ? usual_pace : Number{} + 1;
   return pace > least ? pace : least;
 }
