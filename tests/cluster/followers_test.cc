@@ -179,11 +179,28 @@ struct ThreeZones : SimulatedCluster {
 TEST(CutOffZone, ItsLeaderMovesNoRegionWhenItIsBack) {
   for (const uint64_t seed : simulation::seeds(6)) {
     ThreeZones cluster{15, seed};
-    cluster.cut_off(cluster.zone(seed % 3));
+    const auto block = [&](bool is_both_ways) {
+      const std::vector<simulation::Machine*> zone = cluster.zone(seed % 3);
+      for (simulation::Machine* outside : cluster.machines()) {
+        if (std::ranges::count(zone, outside) != 0) continue;
+        for (simulation::Machine* inside : zone) {
+          cluster.world.network().block_calls(*inside, *outside);
+          if (is_both_ways) cluster.world.network().block_calls(*outside, *inside);
+        }
+      }
+    };
+    block(true);
+    std::string& problem = cluster.conditions[fmt::format("ingest-{}", seed % 3)].problem = "it hears no majority";
     cluster.world.run_for(70s);
     const std::string witness = fmt::format("traffic-{}", (seed + 1) % 3);
     const ViewPtr before = cluster.view_of(witness);
+    // Connections come back one by one, and the majority's may be first.
     cluster.world.network().mend_all();
+    block(false);
+    cluster.world.after(seed % 2 == 0 ? 300ms : 3s, [&] {
+      cluster.world.network().mend_all();
+      problem.clear();
+    });
     const auto has_moved = [&] {
       const ViewPtr view = cluster.view_of(witness);
       int moved = 0;
@@ -191,7 +208,7 @@ TEST(CutOffZone, ItsLeaderMovesNoRegionWhenItIsBack) {
         moved += view->owner(region) == nullptr || view->owner(region)->name() != before->owner(region)->name();
       return moved > 1;
     };
-    EXPECT_FALSE(cluster.world.run_until(has_moved, 2s)) << "seed " << seed;
+    EXPECT_FALSE(cluster.world.run_until(has_moved, seed % 2 == 0 ? 2s : 4500ms)) << "seed " << seed;
     cluster.world.run_for(5s);
     for (const std::string name : {"traffic-0", "traffic-1", "traffic-2"})
       EXPECT_EQ(cluster.view_of(name)->controller(), before->controller()) << "seed " << seed;

@@ -371,9 +371,10 @@ TEST_P(Followers, GetNoCopyFromANodeWhoseOwnFollowersLackCores) {
   world_.run_for(12s);
   const uint64_t copied = copies();
   world_.network().mend_all();
+  // Otherwise a copy would be too slow to count.
+  cluster_.jobs[&crowded].following_delay = 0s;
   world_.run_for(15s);
   EXPECT_EQ(copies(), copied);
-  cluster_.jobs[&crowded].following_delay = 0s;
   EXPECT_TRUE(settle());
 }
 

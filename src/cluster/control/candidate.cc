@@ -141,6 +141,11 @@ std::string_view Candidate::reason_to_take_over(Instant now) const {
   const bool is_orphaned = allegiance_.is_orphaned(now);
   // A node that alone misses the leader is most likely cut off itself.
   const auto agrees = [&](const auto& entry) { return entry.second.orphaned && is_present(entry.second, now); };
+  // So is one that could not publish, while a peer that could still has a leader.
+  const auto has_leader = [&](const auto& entry) {
+    return entry.second.fit && !entry.second.orphaned && is_present(entry.second, now);
+  };
+  if (!fit_since_ && std::ranges::any_of(roster_.members(), has_leader)) return {};
   if (is_orphaned && (ingest_nodes_ == 1 || std::ranges::any_of(roster_.members(), agrees))) return "none answers";
   if (!fit_since_) return {};
   if (!is_orphaned && now - std::max(*fit_since_, allegiance_.fit_at) > timers::kLeaderSilent) {

@@ -318,9 +318,12 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
     if (one.owner != nullptr && (!one.owner->alive || !one.owner->has(one.map))) one.owner = nullptr;
     if (one.lacks_room) continue;
     if (one.owner == nullptr) {  // A node that is working on it anyway, as under an earlier controller, goes on.
-      const auto worker = std::ranges::find_if(
-          nodes, [&](const Member* member) { return member->report_on(one.map, one.region) != nullptr; });
-      if (worker == nodes.end()) continue;
+      // Of several, one may have been cut off, and so be far behind.
+      const auto worker = std::ranges::min_element(nodes, {}, [&](const Member* member) {
+        const pb::RegionReport* report = member->report_on(one.map, one.region);
+        return std::pair{report == nullptr, report != nullptr && std::cmp_greater(report->age_ms(), to_ms(kUsefulLag))};
+      });
+      if (worker == nodes.end() || (*worker)->report_on(one.map, one.region) == nullptr) continue;
       one.owner = *worker;
       one.since = now;
     }
