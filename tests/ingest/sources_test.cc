@@ -326,6 +326,23 @@ TEST_P(SourcesOnSeeds, AYoungFileOutlastsAPowerCut) {
   EXPECT_TRUE(watch(2s)) << last_mark_;
 }
 
+// The owners outlive the cut, and no sender's clock shows the time that it took. The history checks the regions' dates.
+TEST_P(SourcesOnSeeds, NoBriefPowerCutWithStoppedClocksMakesOldFixesYounger) {
+  cluster_.emplace(GetParam());
+  cluster_->assign(cluster_->traffic);
+  watch(20s);
+  set_fleets(false, false);
+  for (Machine* machine : cluster_->ingest) machine->cut_power();
+  const Duration down = world().between(1100ms, 2s);
+  world().run_for(down);
+  step_clocks(-down);
+  for (Machine* machine : cluster_->ingest) machine->start();
+  watch(30s);
+  set_fleets(true, true);
+  cluster_->drivers.kmh = 24;
+  EXPECT_TRUE(watch(30s)) << last_mark_;
+}
+
 // The riders are prompt, and date no place of the cars.
 TEST_P(SourcesOnSeeds, NoStepBackHidesHowLateAFileIs) {
   cluster_.emplace(GetParam());

@@ -8,6 +8,8 @@ namespace {
 // Machines' clocks differ in rate by less than one part in so many.
 constexpr int kDriftParts = 500;
 constexpr Duration kSameTimeWithin = 2s;
+// A run that is behind makes all earlier dates look younger, so it may be only as far off as the calendar's readings.
+constexpr Duration kMostTimeLost = 1s;
 // Below feature level 3, a request that is further behind may show a step back of the calendar.
 constexpr Duration kLongestDelay = 5s;
 
@@ -24,7 +26,7 @@ bool OwnerClock::hear(const snapshot::pb::SealRequest& request, Instant arrived)
   const Moment told = snapshot::moment_of(request);
   const Stamp own = at(arrived).stamp;
   if (!request.has_timeline() && own - told.stamp > kLongestDelay) return false;
-  if (told.run != told_.run && std::chrono::abs(own - told.stamp) > kSameTimeWithin) return false;
+  if (told.run != told_.run && (told.stamp - own > kSameTimeWithin || own - told.stamp > kMostTimeLost)) return false;
   const auto drift = std::chrono::floor<ClusterClock::duration>((arrived - told_at_) / kDriftParts);
   told_ = told.at(std::max(told.stamp, own - drift));
   told_at_ = arrived;
