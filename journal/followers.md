@@ -149,6 +149,8 @@ Now only a replay does, or a backlog that has lasted for 2 s. That was not measu
 
 ## Moves, and a node that is behind
 
+[Later rules](owners-first.md) replace some of these.
+
 A rebalancing now names a successor, which becomes the region's follower, and gets the region once it has caught up. It does not wait if it cannot follow, if the owner is 5 s behind, or after a minute.
 
 A run at 120 M segments showed how followers fed an overload. Every driver jumped at once, and the owners fell behind. Followers kept their cores although they had a low priority, lost track, and took new copies, each of which paused an owner for 2 to 5 s.

@@ -299,3 +299,30 @@ With 150,000 drivers in Porto and a gap of 20 s, the next 20 s took a node 8.0 a
 `kestrel_bench traffic --drivers 16000 --warm-up 7200` on Porto gave 271, 294, 309, 315 and 315 bytes a segment after 10, 30, 60, 90 and 120 minutes. **So the state is level once the fleet has driven all the roads that it uses.**
 That leaves out the week, which [has its own bound](week-table.md), the allocator's holes, and drivers who come and go. A real owner with 30,000 drivers had 182 MB after 10 minutes, 199 after 30 and 211 after 44, and its follower 104 after 10 and 106 after 30.
 That run was then spoilt by takeovers, as the machine starved it.
+
+## A third pass
+
+**A probe takes 10,692 instructions in `bench/counts`, for 11,149 before and 10,695 in 0.9.0.** The hash of the speeds is the same. Callgrind gave each part.
+
+| Change | Instructions a probe |
+|---|---|
+| Undriven roads are presumed eight at once, and a round's speeds are copied in one piece | -235 |
+| The search for large changes was meant to run in lanes, but its bytes could alias, so it did not | About -95 |
+| A patch adds its evidence to a neighbour's with one product and one sum | -46 |
+| An accuracy's code is found by halves. Ingest nodes pay that | -35 |
+| Bits are counted in the hot path that adds a road, and not by a call to the compiler's library | -45 |
+
+That is little time. With both builds sharing one core, three times, estimating took 550, 625 and 613 ns a fix, against 563, 656 and 639. Matching took 1,278, 1,514 and 1,331, against 1,274, 1,480 and 1,304, so the sum is level.
+[The floor](#down-the-flat-profile) stands. The pass over undriven roads first ran in lanes only where no week was known, as g++ gives up on a flag that is not constant. `bench/counts` has no week, and would not have shown that.
+
+**Page faults.** The program has its own `new`, so it can do what the C library's settings could not. A traffic node keeps freed blocks of 256 KiB or more for 20 s, up to a sixteenth of its memory, and hands them to any thread.
+Both builds ran at once, three times, on one region of 3 M segments with 200,000 drivers and no follower. The new one has the changes above too.
+
+| | a4623a82 | Now |
+|---|---|---|
+| µs a probe | 2.49; 2.56; 2.70 | 2.40; 2.46; 2.55 |
+| Page faults a second | 3,382; 3,346; 3,465 | 1,933; 1,971; 1,937 |
+| MB | 569; 582; 591 | 616; 608; 641 |
+
+**So 4% of the CPU costs 7% of the memory.** The blocks therefore count as free when regions are placed, and go when the machine has little left.
+By itself, in one such pair on 4 M segments and a crowded machine, keeping blocks took a probe from 3.80 to 3.40 µs, with 957 MB against 949. At 120 M segments a node had 18,000 faults a second in calm, where the run before had 100,000. That run also had fewer copies and a longer period.

@@ -37,7 +37,7 @@ Only the chosen ones were built.
 ## What stays
 
 - A lone late feed, and clocks that have been slow from the start, still look prompt.
-- Time that the clocks lose in a power cut [is not taken back](bugs/clocks-downtime-hides-a-late-feed.md).
+- Time that the clocks lose in a power cut is taken back only if [a prompt feed returns within ten minutes](#time-that-is-lost-in-a-power-cut).
 - If the calendar once stepped back, and a quarter of one node's fixes come from fast clocks, right phones look late by the lesser of the two, until a minute after that has ended.
 - Such clocks also make a vendor's file from before a power cut look older, for good. They look just like right phones beside a slow calendar, so this takes the safe side.
 - While a step is taken back, an owner notices a car that has gone silent in a tunnel that much later, as it goes by the calendar for that.
@@ -54,3 +54,23 @@ Only the chosen ones were built.
 `NoStepBackHidesALateFeedBesideAPromptOne` draws lateness, steps, corrections, restarts and power cuts, and compares ages with the true time. Without the change it failed on 8 seeds of 8.
 With it, `OneTime` and `SourcesOnSeeds` passed on 25 fresh seeds each. Rule A8 is as strict again as it first was. In a run on real processes with steps of -20 s and -240 s, a step forward and two power cuts,
 A8 held in 2,555 cases and H2 in 1,266. That run had loose timing and lacked its oracles, so it judged no exactness.
+
+## Time that is lost in a power cut
+
+No clock counts the time without power if the calendar stands still in it, so [the limit on believing the senders was too low](bugs/clocks-downtime-hides-a-late-feed.md).
+That time shows as a lead that neither the senders nor the calendar had before. In a run's first ten minutes, the timeline now takes such a gain for a step forward that is undone at once.
+That raises the limit, and casts doubt on all earlier dates, which covers a late feed that was heard before the prompt one. It needs no new field.
+
+| Option | Outcome |
+|---|---|
+| Believe the senders without limit after any full restart | A gateway that was always fast would make right phones look late |
+| Keep the lead from before the cut in memory | A node that starts later would not have it |
+| **Carry the stored lead into the new run, and believe only its gains** | Chosen. After those ten minutes the stored lead is the present one, and no longer the highest, or one fast phone would hide a later cut |
+
+`NoTimeThatClocksLoseInAPowerCutHidesALateFeedBesideAPromptOne` failed on 8 seeds of 8, by up to 49 s. The price is on the safe side. If a quarter of one node's first senders come back with fast clocks, traffic from before looks older by as much, and so do right phones while that lasts.
+
+## Seed 1035
+
+On that seed of `SourcesOnSeeds`, a region's date was once 1,132 ms too new. It passes on later builds, so its own run was not seen again. But one of its stories stops the fleet and cuts the power at once, and a search of that story failed in the same way whenever the cut took 1.1 to 2 s with stopped clocks.
+An owner that outlived the ingest nodes took a new run for its own if the two times were within 2 s, and kept its places dated. The run had lost that time, so they looked that much younger. An owner now starts again if the run is over 1 s behind.
+`NoBriefPowerCutWithStoppedClocksMakesOldFixesYounger` failed on 5 seeds of 6 before that.

@@ -1,6 +1,6 @@
 # Slow clocks hide a late feed
 
-Status: fixed beside a prompt feed, by [the senders' clock](../senders-clock.md). A lone late feed cannot be told from a prompt one, and [a power cut leaves a part](clocks-downtime-hides-a-late-feed.md). The rest describes the fault before that. Found by a tester (a model), with `tests/promises`.
+Status: fixed beside a prompt feed, by [the senders' clock](../senders-clock.md). A lone late feed cannot be told from a prompt one. [A power cut](clocks-downtime-hides-a-late-feed.md) needed a further rule. The rest describes the fault before that. Found by a tester (a model), with `tests/promises`.
 
 **Seen.** 95% of a town's cars were sent 60 s late, and its answers were rightly 66 s old. Every node's calendar then stepped back by 90 s, while the senders' clocks stayed right.
 Until the clocks were put right, the town's answers were 5 to 9 s old and unmarked. A step of 20 s gave 46 s. Feeds that were thin, repeated, silent or 12 minutes late stayed marked.

@@ -60,6 +60,11 @@ void keep_large_blocks(size_t most_bytes) {
   free_surplus(lock);
 }
 
+size_t kept_large_bytes() {
+  const std::lock_guard lock{large_blocks.mutex};
+  return large_blocks.bytes;
+}
+
 void* take_large_block(size_t bytes) {
   if (large_blocks.most_bytes == 0) return nullptr;
   const std::lock_guard lock{large_blocks.mutex};

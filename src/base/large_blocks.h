@@ -13,6 +13,7 @@ constexpr size_t kLeastLargeBlock = size_t{256} << 10;
 // Keeps up to so many bytes from now on, and none before the first call. Call it about once a second, as it also frees
 // the blocks that have lain unused for twenty calls.
 void keep_large_blocks(size_t most_bytes);
+size_t kept_large_bytes();
 
 // These two are for any thread. The first gives null if no kept block is about as large.
 void* take_large_block(size_t bytes);

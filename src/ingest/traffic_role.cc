@@ -19,9 +19,13 @@ struct TrafficRole::Parts {
         scope(thread.loop()) {
     // Otherwise each thread would keep the largest vectors that it has ever made.
     return_large_blocks_at_once();
-    // A round's large arrays fit in this part of the node's memory.
-    constexpr uint64_t kPartKept = 16;
-    scope.every(1s, [] { keep_large_blocks(memory_use().allocated / kPartKept); });
+    // A round's large arrays fit in a sixteenth of the node's memory. They give way as that runs short.
+    scope.every(1s, [most = options.max_memory] {
+      const MemoryUse use = memory_use();
+      const uint64_t limit = std::min<uint64_t>(use.limit, most);
+      const uint64_t left = std::min(use.available, limit - std::min(limit, use.allocated));
+      keep_large_blocks(std::min(use.allocated / 16, left / 4));
+    });
     feed.serve(router);
     directory.add_reporter([this, follows_none = options.follows_none](cluster::pb::Report& report) {
       owners.add_to(report);

@@ -54,6 +54,7 @@ TEST(LargeBlocks, AreUsedAgainWithinTheirLimitAndFreedOnceNobodyWantsThem) {
   constexpr size_t kBytes = size_t{4} << 20;
   const auto make_round = [](size_t blocks, char mark) {
     std::vector<std::vector<char>> all;
+    all.reserve(blocks);
     for (size_t block = 0; block < blocks; ++block) all.emplace_back(kBytes - 999 * block, mark + block);
     for (size_t block = 0; block < blocks; ++block)
       EXPECT_EQ(std::ranges::count(all[block], mark + block), all[block].size());
@@ -65,6 +66,7 @@ TEST(LargeBlocks, AreUsedAgainWithinTheirLimitAndFreedOnceNobodyWantsThem) {
   const int64_t faults = page_faults();
   for (char round = 0; round < 5; ++round) make_round(3, round);
   EXPECT_LT(page_faults() - faults, 100);
+  EXPECT_EQ(kept_large_bytes() / (kBytes - 4096), 3);
 
   std::thread{make_round, 10, 1}.join();
   EXPECT_LE(mallinfo2().hblkhd, before + 4 * kBytes + 100);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/large_blocks.h"
+#include "base/large_blocks.h"
 #include "base/timers.h"
 #include "snapshot/methods.h"
 
@@ -206,6 +207,10 @@ cluster::pb::OwnerMemory Owners::measure_memory() {
   for (const auto& [key, owner] : owners_) hold(owner.map(), key.second, owner.has_been_complete());
   for (const auto& [key, one] : followers_) hold(one.follower->map(), key.second, one.follower->tracker() != nullptr);
   MemoryUse use = memory_use();
+  // Those blocks give way to regions.
+  const uint64_t kept = std::min<uint64_t>(kept_large_bytes(), use.allocated);
+  use.allocated -= kept;
+  use.available += kept;
   use.limit = std::min(use.limit, max_memory_.value_or(use.limit));
   cluster::pb::OwnerMemory memory = gauge_.measure(held, use);
   if (gauge_.has_memory_to_release()) shop_.workers.start([] { release_free_memory(); }, Workers::Pace::kLive);
