@@ -73,5 +73,5 @@ Not built: a limit on how many such threads run at once, which would leave some 
 
 - **A round in 100 ms.** In the first full-size run a round at half load took 1.1 s of CPU on each node of eight cores, which is 140 ms with nothing else running. No order of threads gives that.
 - In these overloads a round is answered, but late: after 1.6 to 1.8 s at the median at scale 0.2. Single trips keep the serving threads, and their share of the cores.
-- Nothing was run again at full size, or with a zone lost. A node that a call is passed to does not learn that its caller has gone, unless by the deadline.
+- Nothing was run again at full size, or with a zone lost. Calls whose callers have gone [are now withdrawn](passing-calls-on.md).
 - Nodes of 0.10.0 neither send nor read a piece's rank, so during an upgrade their pieces run at once, as before.
