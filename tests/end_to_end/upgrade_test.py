@@ -88,7 +88,7 @@ class OldAnswers(OldCluster):
 
     def test_the_archives_of_versions_2_and_3_explain_their_answers_too(self):
         """Each is of a town with simulated traffic and a closed box, and comes with times that its release answered."""
-        for release in ["0.8.0"]:
+        for release in "0.5.0", "0.8.0":
             with self.subTest(release):
                 self.unpack(f"archive_of_{release}.tar.xz")
                 self.check_archive()

@@ -602,6 +602,41 @@ TEST_P(SecondFork, LosesNoOrderThatOnlyItsSnapshotsHad) {
   EXPECT_FALSE(is_giving_orders_again());
 }
 
+// The manifest that the second fork leaves behind has itself passed over the order, so its rescue cannot restore that.
+TEST_P(SecondFork, ExcusesNoOrderThatTheFirstLostWithItsWriter) {
+  begin_lost_side();
+  ASSERT_TRUE(close(returning, "bridge"));
+  witness_.cut_power();
+  begin_other_side();
+  cluster.disks[GetParam() % 3].contents() = {};
+  returning.start();
+  witness_.start();
+  world.run_for(30s);
+  ASSERT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+
+  begin_lost_side();
+  begin_other_side();
+  returning.start();
+  world.run_for(1min);
+  EXPECT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+  EXPECT_TRUE(accept_loss());
+  world.run_for(30s);
+  EXPECT_THAT(closures(), ElementsAre());
+}
+
+TEST_P(SecondFork, NeedsNoOperatorForAnOrderThatCameBackAfterTheFirst) {
+  for (const std::string name : {"bridge", "tunnel"}) {
+    begin_lost_side();
+    ASSERT_TRUE(close(restored, name));
+    // By then only snapshots have the order.
+    world.run_for(2min);
+    begin_other_side();
+    returning.start();
+    world.run_for(1min);
+  }
+  EXPECT_THAT(closures(), ElementsAre("bridge", "tunnel"));
+}
+
 // Two of five machines go back. One node has the order, and another has only the snapshot before it.
 TEST(PartlyRescuedFork, StaysStoppedUntilTheHolderOfTheOrderIsBack) {
   SimulatedCluster cluster{1, 5};

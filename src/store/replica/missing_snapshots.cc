@@ -84,13 +84,27 @@ bool MissingSnapshots::is_from_before_init(const Named& named) const {
          (named.snapshot <= roster_.missing().before_init() || !roster_.has_seen_restart());
 }
 
+// Within an era, only a rescue settles snapshots, and then the orders that they had are back.
+bool MissingSnapshots::is_brought_back(const Named& named, const Receipt& order) const {
+  const pb::Missing& missing = roster_.missing();
+  if (named.snapshot <= roster_.eras().began_after() || named.snapshot > missing.settled()) return false;
+  if (!missing.has_brought_back()) return true;
+  const Position reached = Coverage{missing.brought_back()}.of(order.writer);
+  const auto is_passed_over = [&](const Gap& gap) { return gap.holds(order) && reached >= gap.before; };
+  if (std::ranges::none_of(logs_.gaps(), is_passed_over)) return reached >= order.position;
+  // The manifest of a later fork is beyond the order's gap whether it has the order or not. So something else must
+  // show that the order came back from its own fork.
+  const auto is_of_its_fork = [&](const Rescue& one) {
+    return one.is_finished && one.writer == order.writer && one.epoch > order.position.epoch &&
+           one.through >= order.position;
+  };
+  return std::ranges::any_of(roster_.rescues(), is_of_its_fork) ||
+         (missing.order().back_in() != 0 && wire::receipt_in(missing.order().receipt()) == order);
+}
+
 bool MissingSnapshots::lacks_order(const Named& named, const Coverage& held) const {
   const Receipt order = named.order.value_or(Receipt{});
-  // Within an era, only a rescue settles snapshots, and then the orders that they had are back.
-  const pb::Missing& missing = roster_.missing();
-  const bool is_back = roster_.eras().began_after() < named.snapshot && named.snapshot <= missing.settled() &&
-                       (!missing.has_brought_back() || Coverage{missing.brought_back()}.covers(order));
-  if (is_back || roster_.excuses(named.era)) return false;
+  if (is_brought_back(named, order) || roster_.excuses(named.era)) return false;
 
   std::vector<Rescue> rescues = roster_.rescues();
   std::erase_if(rescues,

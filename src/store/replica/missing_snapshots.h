@@ -48,6 +48,7 @@ class MissingSnapshots {
   // Below feature level 3, a node that runs on beside a new `init` names its snapshots with no era and no cluster. One
   // that is absent from a store which cannot have lost anything is from the cluster before.
   bool is_from_before_init(const Named& named) const;
+  bool is_brought_back(const Named& named, const Receipt& order) const;
   // An order counts as there if it is within `held`, or a published snapshot has it.
   bool lacks_order(const Named& named, const Coverage& held) const;
   void note_order(const Named& named, SnapshotId back_in);
