@@ -111,7 +111,8 @@ class LedgerRun {
     const std::string noted = last_noted();
     if (!cluster_.call(machine(node), client::kSetOverride, request)) return false;
     spdlog::info("ledger: {} confirmed {}", machine(node).url(), request.name());
-    ledger_.push_back({request.name(), last_noted() != noted});
+    const bool is_given_up = given_up_.contains(node) && std::ranges::count(voters_of(node), machine(node).url()) > 0;
+    ledger_.push_back({request.name(), last_noted() != noted, is_given_up});
     ++counts_["confirmed"];
     return true;
   }
@@ -124,6 +125,12 @@ class LedgerRun {
     has_salvaged_ = true;
     spdlog::info("ledger: salvaged {}: {}", machine(node).url(), done.has_value());
     wait(3s);
+    if (done && voters_of(node).size() == 1) {
+      for (size_t other = 0; other < size(); ++other) {
+        if (voters_of(other).size() != 1) given_up_.insert(other);
+      }
+      given_up_.erase(node);
+    }
     return done.has_value();
   }
 
@@ -132,6 +139,7 @@ class LedgerRun {
     for (const size_t node : nodes) wanted.add_urls(machine(node).url());
     const bool is_done = cluster_.call(machine(through), store::wire::kChangeMembers, wanted).has_value();
     spdlog::info("ledger: members {}: {}", nodes, is_done);
+    if (is_done) given_up_.clear();
     return is_done;
   }
 
@@ -145,6 +153,7 @@ class LedgerRun {
   void wipe(size_t node) {
     machine(node).cut_power();
     cluster_.disks[node].contents() = {};
+    given_up_.erase(node);
   }
 
   void take_any_step() {
@@ -370,6 +379,9 @@ class LedgerRun {
   Random& random_ = world_.random();
   Machine& witness_ = cluster_.add_voting_query_node(/*keeps_folder=*/true);
   std::vector<Entry> ledger_;
+  // Those that a salvage has left out, and that were not emptied. If they are started against the runbook, and make a
+  // majority before they hear of it, what they confirm is given up too.
+  std::set<size_t> given_up_;
   int orders_ = 0;
   bool has_rivals_ = false;
   bool has_salvaged_ = false;

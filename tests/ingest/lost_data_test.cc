@@ -624,6 +624,25 @@ TEST_P(SecondFork, ExcusesNoOrderThatTheFirstLostWithItsWriter) {
   EXPECT_THAT(closures(), ElementsAre());
 }
 
+// Here the writer is the one that goes back twice, so the second fork has a rescue of the order's own log.
+TEST_P(SecondFork, ExcusesNoOrderThatTheFirstLostWithItsHolder) {
+  begin_lost_side();
+  ASSERT_TRUE(close(restored, "bridge"));
+  witness_.cut_power();
+  begin_other_side();
+  cluster.disks[GetParam() % 3].contents() = {};
+  returning.start();
+  witness_.start();
+  world.run_for(30s);
+  ASSERT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+
+  begin_lost_side();
+  begin_other_side();
+  returning.start();
+  world.run_for(1min);
+  EXPECT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+}
+
 TEST_P(SecondFork, NeedsNoOperatorForAnOrderThatCameBackAfterTheFirst) {
   for (const std::string name : {"bridge", "tunnel"}) {
     begin_lost_side();
