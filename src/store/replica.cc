@@ -213,7 +213,9 @@ Result<Receipt> ReplicaStatus::follow(Receipt receipt, Instant now) const {
   // They are in the order of their forks, so a successor that was lost in turn is followed too.
   for (const Rescue& rescue : rescues) {
     if (rescue.writer != receipt.writer || rescue.epoch <= receipt.position.epoch || !has_lost(receipt, now)) continue;
-    const auto lost_it_earlier = [&](const Gap& gap) { return gap.holds(receipt) && gap.before.epoch < rescue.epoch; };
+    const auto lost_it_earlier = [&](const Gap& gap) {
+      return gap.holds(receipt) && (gap.before.epoch < rescue.epoch || gap.before <= rescue.through);
+    };
     if (std::ranges::any_of(gaps, lost_it_earlier)) continue;
     may_come_back |= !rescue.is_finished;
     if (rescue.holds(receipt.position)) receipt = rescue.successor;

@@ -7,11 +7,12 @@ namespace {
 
 constexpr Duration kPollTimeout = 2s;
 
-// The rescuer of a later fork may have a copy that goes on beyond the order, and yet has passed over it.
-bool is_of_its_fork(const Rescue& rescue, const Receipt& order, const std::vector<Gap>& gaps) {
-  const auto lost_it_earlier = [&](const Gap& gap) { return gap.holds(order) && gap.before.epoch < rescue.epoch; };
-  return rescue.writer == order.writer && rescue.epoch > order.position.epoch &&
-         std::ranges::none_of(gaps, lost_it_earlier);
+// Whether the rescuer's copy of the log got as far as the order. One from the other side of the order's fork goes on
+// beyond it too, but has passed over it.
+bool has_reached(const Rescue& rescue, const Receipt& order, const std::vector<Gap>& gaps) {
+  const auto is_passed_over = [&](const Gap& gap) { return gap.holds(order) && rescue.through >= gap.before; };
+  return rescue.writer == order.writer && rescue.epoch > order.position.epoch && rescue.through >= order.position &&
+         std::ranges::none_of(gaps, is_passed_over);
 }
 
 }  // namespace
@@ -101,9 +102,7 @@ bool MissingSnapshots::is_brought_back(const Named& named, const Receipt& order)
   if (std::ranges::none_of(logs_.gaps(), is_passed_over)) return reached >= order.position;
   // The manifest of a later fork is beyond the order's gap whether it has the order or not. So something else must
   // show that the order came back from its own fork.
-  const auto had_it = [&](const Rescue& one) {
-    return one.through >= order.position && is_of_its_fork(one, order, logs_.gaps());
-  };
+  const auto had_it = [&](const Rescue& one) { return has_reached(one, order, logs_.gaps()); };
   return std::ranges::any_of(roster_.rescues(), had_it) ||
          (missing.order().back_in() != 0 && wire::receipt_in(missing.order().receipt()) == order);
 }
@@ -120,8 +119,7 @@ bool MissingSnapshots::lacks_order(const Named& named, const Coverage& held) con
   if (rescues.empty() && std::ranges::any_of(roster_.losses(), holds_it)) return false;
   if (std::ranges::none_of(logs_.gaps(), holds_it)) return !held.covers(order) && !logs_.covered().covers(order);
   return std::ranges::none_of(rescues, [&](const Rescue& one) {
-    return one.holds(order.position) && is_of_its_fork(one, order, logs_.gaps()) &&
-           logs_.covered().covers(one.successor);
+    return one.holds(order.position) && has_reached(one, order, logs_.gaps()) && logs_.covered().covers(one.successor);
   });
 }
 
