@@ -184,7 +184,12 @@ void Calendar::ask(const std::string& url) {
     // A reply that waited, as in a paused node's socket, does not say when the clock was read.
     const Duration round_trip = scope_.now() - sent;
     if (!reply || round_trip >= kTimeout) return;
-    const int64_t read_ms = to_ms(sent.time_since_epoch() + round_trip / 2);
+    // The delay may be all on one way. So a clock that may agree with this node's is taken to, or right clocks would
+    // look slow from behind a narrow link, and late data less late.
+    const int64_t sent_ms = to_ms(sent.time_since_epoch());
+    const int64_t agreeing_ms = reply->unix_ms() - (scope_.loop().unix_ms() - boot_ms());
+    const bool may_agree = agreeing_ms >= sent_ms - 1 && agreeing_ms <= boot_ms() + 1;
+    const int64_t read_ms = may_agree ? agreeing_ms : to_ms(sent.time_since_epoch() + round_trip / 2);
     Reading& reading = readings_[url] = {reply->unix_ms() - read_ms, sent};
     if (reply->senders_unix_ms() != 0)
       reading.senders = {reply->senders_unix_ms() - read_ms, sent - reply->senders_silent_ms() * 1ms};

@@ -3,6 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/calendar.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -59,6 +60,24 @@ TEST(CalendarSteps, StartAndEndNoClosureForGood) {
             << "block " << closure.block << " at step " << step;
       }
       if (step == 4) remove_closure(cluster, closures[seed % closures.size()]);
+    }
+  }
+}
+
+TEST(CalendarSteps, RightClocksMakeNoneThoughTheDelaysOfEachWayDiffer) {
+  simulation::World world{1};
+  world.network().set_weather({.most_delay = 400ms});
+  const std::vector<std::string> urls{"http://a:1", "http://b:1", "http://c:1"};
+  const auto boot = [&](simulation::Machine& machine) {
+    return std::make_shared<snapshot::Calendar>(machine, machine.router(), machine.url(), [urls] { return urls; });
+  };
+  std::vector<simulation::Machine*> nodes;
+  for (const std::string& url : urls) nodes.push_back(&world.add_machine(url, boot));
+  for (int look = 0; look < 20; ++look) {
+    world.run_for(3s);
+    for (const simulation::Machine* node : nodes) {
+      ASSERT_TRUE(node->program<snapshot::Calendar>()->check_agreed());
+      EXPECT_LE(std::abs(node->program<snapshot::Calendar>()->unix_ms() - node->unix_ms()), 2);
     }
   }
 }
