@@ -33,6 +33,26 @@ A copy of the promise check, changed to start on 0.8.0, also followed an upgrade
 A8, O10 and O11 broke while traffic nodes of 0.8.0 made the seals, as that release does not keep them. L6 broke as in run 1, and B14, L5 and R1 by refusals for overload.
 S12 was the copy's own fault: it expected bicycles to be ignored on a map that had them.
 
+## From 0.10.0
+
+A tester (a model) followed the changelog's steps for 0.11.0 on one machine: the archiver, anchors, each node in turn, level 3, and a switch to the same roads built anew.
+0.10.0 had built Porto for cars and taxis in 8 regions, which query nodes kept in parts and could not all hold. It had imported a week and set two closures. Its `simulate` drove 8,000 cars, and its `load` called through its library.
+The new Python client asked with hints from before the upgrade, watched a closure, followed 30 trips with a stop, and pushed a batch every 2 s. The script was not kept.
+
+| Run | Failed, degraded or gone back | `verify` | Receipts not covered | Oldest answer | Most that a departure's time changed |
+|---|---|---|---|---|---|
+| On four cores, beside work of low priority | 0 of 40,769 old calls, 10,542 new answers and 2,816 of `Navigate` | 0 of 453 differ | 0 of 100 | 11.7 s | 0.8% |
+| With four busy loops on those cores too, and 3 s for the new client's calls | 0 of 46,587, about 9,350 and 2,995 | 0 of 486 | 0 of 111 | 18.1 s | 0.3% |
+
+Old hints gave the same times as none, on both maps. No trip got a problem or was misplaced by 100 m, and the closure was in every answer. An answer from before the first restart was explained from the archive to the millisecond.
+
+`bench/routine_changes` had once given four degraded matching calls during an upgrade, and an answer that was 62 s old. It now prints the reasons. Both come from its fleet, and not from the upgrade.
+At 2% of the load, a rare call touches a place with too few drivers. An upgrade had three such calls and an age of 58 s. A run that only stopped a spare query node had three too, two of them at the same places and seconds, and ages of 63 and 66 s.
+In that upgrade no matching call failed, but 2,406 trips and routes did in one window of 10 s, nearly all for overload. The machine's load was over 150.
+
+No test opened a real archive of version 2 or 3. Those of 0.5.0 and 0.8.0 are now fixtures, and each of their 60 answers is explained to the millisecond.
+The other fixtures have maps 1 to 4, a store of each manifest's version, `KSP1` and `KSP2`, `KEV1` to `KEV4`, `KME1`, weeks, backups, and archives 1, 4 and 5. Load records 2 and 3 are read only from files that tests write.
+
 ## From 6 query nodes to 30 and back
 
 24 nodes start at once. Later the oldest 24 go at once, and HAProxy is reloaded each time. Run 3, on starved cores, only tried the script.

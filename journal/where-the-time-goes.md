@@ -204,7 +204,7 @@ For 40 s each, the threads for batches and `Place` had nice 5 as usual, nice 12,
 |---|---|
 | The calls double within 10 s, to 1.2% of the load | No call failed |
 | One of three query nodes stops | 53 matching calls failed. In 35 the tool had gone back to the stopped node when the others were late, which has been mended. It was not run again |
-| An upgrade from 0.10.0 at 2% of the load, with no `Place` | No call failed in the 112 s that it took. Four matching calls were degraded, and one was 62 s old; their reasons were not read |
+| An upgrade from 0.10.0 at 2% of the load, with no `Place` | No call failed in the 112 s that it took. Four matching calls were degraded, and one was 62 s old. [Neither comes from the upgrade](upgrade-under-load.md#from-0100) |
 
 ## The third question
 

@@ -72,6 +72,7 @@ TEST(CalendarSteps, RightClocksMakeNoneThoughTheDelaysOfEachWayDiffer) {
     return std::make_shared<snapshot::Calendar>(machine, machine.router(), machine.url(), [urls] { return urls; });
   };
   std::vector<simulation::Machine*> nodes;
+  nodes.reserve(urls.size());
   for (const std::string& url : urls) nodes.push_back(&world.add_machine(url, boot));
   for (int look = 0; look < 20; ++look) {
     world.run_for(3s);
