@@ -65,11 +65,11 @@ TEST(CalendarSteps, StartAndEndNoClosureForGood) {
 }
 
 TEST(CalendarSteps, RightClocksMakeNoneThoughTheDelaysOfEachWayDiffer) {
+  std::vector<std::string> urls{"http://a:1", "http://b:1", "http://c:1"};
   simulation::World world{1};
   world.network().set_weather({.most_delay = 400ms});
-  const std::vector<std::string> urls{"http://a:1", "http://b:1", "http://c:1"};
   const auto boot = [&](simulation::Machine& machine) {
-    return std::make_shared<snapshot::Calendar>(machine, machine.router(), machine.url(), [urls] { return urls; });
+    return std::make_shared<snapshot::Calendar>(machine, machine.router(), machine.url(), [&] { return urls; });
   };
   std::vector<simulation::Machine*> nodes;
   nodes.reserve(urls.size());
