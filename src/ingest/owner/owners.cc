@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/large_blocks.h"
-#include "base/large_blocks.h"
 #include "base/timers.h"
 #include "snapshot/methods.h"
 
