@@ -83,7 +83,8 @@ class OldAnswers(OldCluster):
     def test_they_are_verified_and_explained_to_the_millisecond(self):
         self.start("answers_of_0.3.0.tar.xz")
         verdict = self.tool("verify", "--map", self.folder / "first.map", "--record", self.folder / "record", "--json")
-        self.assertEqual(json.loads(verdict), self.facts["verdict"])
+        # That release's verdict had no counts of distances or of pairs with a `via`, and its record has neither.
+        self.assertEqual(json.loads(verdict), {**self.facts["verdict"], "distances": 0, "pairsByVia": 0})
         self.check_archive()
 
     def test_the_archives_of_versions_2_and_3_explain_their_answers_too(self):
