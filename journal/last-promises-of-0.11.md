@@ -22,11 +22,16 @@ Each had four cores, unless its row says otherwise. None lost an acknowledged ba
 | 1 | 1ba3d5df | `restored_unseen` and `restored_volume` | No promise broke |
 | 4 | 1ba3d5df | Lost nodes and disks, a switch and a power cut; query nodes with no anchors | No promise broke |
 | 6 | 1ba3d5df | Old weeks through a switch and a roll-back | No promise broke |
+| 2, on eight cores | 1ba3d5df | Lost nodes, a disk and a zone, a switch, a drain and a power cut; maps in parts, split batches and a dispatcher | No promise broke |
+| 93003 | 130a69fd | A zone cut off twice and killed, lost owners, a switch and a burst; a dispatcher | No promise broke |
+| 93000 | 130a69fd | A leader cut off, a frozen owner, a step back with a power cut, and a split; gateways | No promise broke |
 
 A2, S6, L3, L7, B11 and R5, which `check-all 93000` broke before the anchors, now hold in it.
 The time-outs are [the known ones of crowded cores](many-metrics.md#metrics-under-faults): metrics are made at a low priority, and the cores were 0 to 30% idle. The harness counts work of low priority as idle, so it does not excuse them. Give `--metrics` eight cores.
 
-The run with clock steps was made six times at CI's timing, on cores so crowded that its nodes refused calls. It broke no promise in the five that had no dispatcher. The sixth is below.
+The four cases of overload that the one door was to mend pass on 1ba3d5df, each alone on the eight cores: an overload of matching calls, a stall with retries, a flood of isochrones, and a starved node.
+
+The run with clock steps was made six times at CI's timing, on cores so crowded that its nodes refused calls. It broke no promise in the five that had no dispatcher. The sixth had one, and found [the tours' clock](#new-rules).
 
 ## Overrides under wrong clocks
 
