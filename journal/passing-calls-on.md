@@ -102,3 +102,19 @@ HAProxy shared two cores with the flood's tool, and was the limit: the node was 
 | Goes straight there, and is refused beyond 300 | 582, 6,245 | 68, 79 |
 
 None meets the target, and a fixed limit would refuse a large caller while a node is frozen, so **none is shipped.** Earlier runs gave the modest caller only 64 connections, which lose nearly all at a latency of 15 ms. It now has as many as it needs.
+
+## Shares, again
+
+By `bench/shares --seconds 3`. The modest caller should lose no call beside a flood of twice the capacity. Runs after a semicolon were at a load average under 80 and of the final program.
+
+| Calls it lost | Now | Before, just ahead of those |
+|---|---|---|
+| HTTP/1.1 pools | 2,113 and 0 of 6,650; 0, 0, 0 of 11,900 | 0, 0, 0 of 11,400 |
+| The library | 1,332 and 2,048 of 7,500; 0, 0, 0 of 14,000 | 2,129, 932, 0 of 8,000 |
+| gRPC | 703 and 0 of 7,250; with trails 0, 0, 0 of 1,850 | |
+| HAProxy | **1,970 and 1,707** of 4,900 | |
+| HAProxy, with trails | **120, 278, 497** of 1,250; **456, 279, 352** of 1,420 | Its first call timed out, in a run just after |
+
+The direct losses came while the capacity measured about 8,000 calls a second, and not at 13,000 or more. We think that other programs had the cores then, but did not trace them.
+Beside 24 large calls, no direct matching call was lost, and their p99 was 9 to 13 ms against 4 to 7 alone. Routes with steps had 21 to 35 ms against 4 to 8, which meets the target.
+Through HAProxy they had 51 and 45 ms, for a target of 44, and 709 matching calls were lost in one of two runs.
