@@ -88,6 +88,13 @@ The harsh ones had passed 807 more before the last fix. The stories catch the pl
 A tester (a model) then ran seeds 400 to 618: 1,092 runs passed and none failed, with 2,797 restores. `DiskStory.OfTwoSalvagedStoresOneStopsWhenTheyMeet` catches ignored rivals.
 With [kept votes and the paced anchor](lasting-votes.md), 59 seeds from 20001 on passed all five mixes.
 
+A tester (a model) then ran 3590 new seeds, each under one of the five mixes, in blocks of ten. Four failed, all in the two mixes in which only a query node guards the store. None failed with anchors or `--cautious-restart`.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| About 2,680 from 40000 on | a4623a82 for the first 1,870, and then with a first fix | Two [lost an override in silence](bugs/ledger-later-fork-excuses-lost-order.md), which is mended. In one the test's operator broke the runbook |
+| 910 from 50000 on | With the whole fix | One [stalls the store](bugs/ledger-restore-across-members-set-stalls.md), which is open |
+
 ## What the anchor costs
 
 Three ingest nodes and a query node ran on four cores and one virtual disk with no journal, on a busy machine. One caller sent 200 batches of 50 probes, and then 30 overrides of the whole map, one after another.
