@@ -62,6 +62,8 @@ untuned study that came before this code.
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
+| [Plans that rest](plans-that-rest.md), [one budget](one-budget.md), [passing calls on](passing-calls-on.md) | One cost for a team's copies; a query node's measured memory; shedding and withdrawing calls across nodes |
+| [The near search](near-search.md), [owners first](owners-first.md) | A `via` from leaf to leaf, and the attempts at each target of a call; a lost zone on full traffic machines |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
 | [Busy threads](busy-threads.md), [ranks across nodes](ranks-across-nodes.md), [where the time goes](where-the-time-goes.md) | The floor of a call's transport; overload where nodes ask each other; the main job at full size, beside its limits |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
@@ -84,6 +86,7 @@ untuned study that came before this code.
 | [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
 | [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
 | [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [the third](third-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
+| [The fourth stage](fourth-stage.md), [its promises](last-promises-of-0.11.md), [the old cases](old-cases.md) | What the release meets and misses, and its last checks |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

@@ -94,7 +94,7 @@ An estimate must be no worse than 0.10.0's. Each kind above is better as a whole
 The proof for shut roads covers trips that leave by one gate and come back by another, which is why the kind cannot end. It rests on a cost, as copies of the main network would keep the formula.
 Other trips of that kind could be mended by further copies, and the one attempt mended 5% of them.
 
-Testers found these after the redesigns. The README has each that is still true.
+Testers found these after the redesigns. The known issues have each that is still true.
 
 | Fault | Settled |
 |---|---|
@@ -102,9 +102,12 @@ Testers found these after the redesigns. The README has each that is still true.
 | Dead probes' speeds passed under a vendor's age, in six ways | Fixed |
 | A `sequence` that is constant, or that wraps | Fixed |
 | `Navigate` took a sound fix after a stray for `off_route` | Fixed. Near a route's start a stray can still mislead it, which is an estimate's error with no rate |
-| [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | [Fixed](senders-clock.md) for a step back beside a prompt feed, and impossible for a lone feed. For [time that clocks lose in a power cut](bugs/clocks-downtime-hides-a-late-feed.md), **a partial remedy is not built** |
+| [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | [Fixed](senders-clock.md) for a step back beside a prompt feed, and impossible for a lone feed. For [time that clocks lose in a power cut](bugs/clocks-downtime-hides-a-late-feed.md), it is [fixed beside a prompt feed](senders-clock.md#time-that-is-lost-in-a-power-cut) too |
 | A vendor's speeds went after a power cut | [Fixed](senders-clock.md) |
 | [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | Fixed, as summaries now carry it. Only unit tests have tried that |
-| On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
+| On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | The seed no longer fails, so its own cause is not proved. [A fault of its kind](senders-clock.md#seed-1035) was reproduced and fixed |
+| With no anchors, [a second fork excused an override that the first had lost](bugs/ledger-later-fork-excuses-lost-order.md) | Fixed |
+| A tour's stop dodged a banned turn, and a query node's wrong clock picked its slots | [Fixed](tours.md) |
+| [A narrow link made ages 0.1 s too low](bugs/narrow-link-slows-calendar.md) | Fixed |
 | With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | [Traced and mended](place.md#a-trail-against-a-lone-fix). What is left, 0.7% against 0.5%, is an estimate's error, and 0.10.0 had 1.2% |
 | After a phone's clock is put back, `previousHint` places by lone fixes for as long | [Fixed](place.md#what-a-tester-found) |

@@ -1,0 +1,1 @@
+# The fourth stage of 0.11.0
