@@ -31,7 +31,7 @@ class Fields {
     return number;
   }
 
-  // Of fewer than 2^63.
+  // Reads only integers below 2^63.
   std::optional<uint64_t> integer(int field) {
     constexpr size_t kMostBytes = 9;
     if (rest_.empty() || byte(0) != Wire::MakeTag(field, Wire::WIRETYPE_VARINT)) return std::nullopt;
@@ -45,7 +45,7 @@ class Fields {
     return std::nullopt;
   }
 
-  // Of fewer than 2^21.
+  // Reads only fields of fewer than 2^21 bytes.
   std::optional<std::string_view> bytes(int field) {
     if (rest_.size() < 4 || byte(0) != Wire::MakeTag(field, Wire::WIRETYPE_LENGTH_DELIMITED)) return std::nullopt;
     size_t start = 2, size = byte(1);

@@ -22,7 +22,7 @@ std::optional<uint64_t> limit_of(const std::filesystem::path& group) {
   return limit == 0 ? std::nullopt : std::optional{limit};
 }
 
-// Of a file whose lines each start with a name and a number.
+// Each line of the file must start with a name and a number.
 std::optional<uint64_t> number_in(const std::filesystem::path& path, std::string_view name) {
   std::ifstream file{path};
   for (std::string word; file >> word; file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {

@@ -144,7 +144,8 @@ Result<Profile> parse_profile(std::string_view name);
 // A vehicle's label as it is compared: in lower case, and without ASCII spaces or punctuation. Other scripts stay.
 std::string folded_label(std::string_view label);
 
-// Of a query or a point. A name that is not known counts as a car's, and the call is refused for it elsewhere.
+// Returns the profile of a query or a point. A name that is not known counts as a car's, and the call is refused for it
+// elsewhere.
 Profile profile_in(const auto& message, Profile unnamed = Profile::kCar) {
   return message.profile().empty() ? unnamed : parse_profile(message.profile()).value_or(Profile::kCar);
 }

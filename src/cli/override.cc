@@ -21,7 +21,7 @@ namespace {
 
 constexpr Duration kPatience = 30s;
 
-// Of all the override commands. Each takes those that it needs.
+// All the override commands share these options. Each takes those that it needs.
 struct Options {
   NodeUrlOptions any;
   bool json = false;

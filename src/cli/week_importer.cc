@@ -132,7 +132,7 @@ std::vector<std::string> WeekImporter::damage() const {
 size_t WeekImporter::reset_damaged() const {
   const std::map<RegionId, pb::Week> damaged = damaged_weeks();
   for (const auto& [region, week] : damaged) {
-    // One that has only borrowed its damage takes a sound loan by itself.
+    // A week whose damage came only with what it borrowed needs no reset, as it borrows again from a repaired lender.
     if (!week.has_damage() && !week.unreadable()) continue;
     const auto is_taken = [&](const pb::Week& now) -> Result<bool> {
       if (!now.has_damage() && !now.unreadable()) return now.losses() >= week.losses();

@@ -6,7 +6,8 @@
 
 namespace kestrel::client {
 
-// On a part of a large Batch. However small, it waits with the large calls, so that a burst holds up no single call.
+// This header marks a part of a large Batch. However small, it waits with the large calls, so that a burst holds up no
+// single call.
 constexpr std::string_view kPartHeader = "Kestrel-Part";
 
 // Calls `use` with the call's request. One that has none counts as an empty matrix.

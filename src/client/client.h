@@ -39,7 +39,7 @@ struct Options {
   // The least for a call with `avoid` or a time, whose costs a node may have to customize first.
   Duration metric_deadline = 3s;
   Duration push_deadline = 10s;
-  // Network threads.
+  // The client runs so many network threads.
   unsigned threads = 1;
   // Send JSON in place of protobuf, which is only slower. It gains calls that can be read in a capture, which is not
   // measured, so turn it on only to debug or to time JSON. Off, as a matching call's transport then costs a server

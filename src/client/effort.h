@@ -13,7 +13,7 @@ struct Effort {
   // once their query nodes are lost.
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
-  // For a caller's large matrix or route.
+  // Gives the effort for a caller's large matrix or route.
   static Effort large(Instant deadline) {
     return {.deadline = deadline, .lane = net::Lane::kBulk, .persist = true, .is_shed_first = true};
   }
@@ -45,7 +45,8 @@ struct Effort {
   // For a small matrix or route in protobuf, which may then travel in a Batch: its work_of(), and its floor.
   uint32_t work = 0;
   SnapshotId floor = 0;
-  // On a node, the number of the named caller. Each has gates of its own, so that one's overload holds back no other.
+  // On a node, this is the number of the named caller. Each has gates of its own, so that one's overload holds back no
+  // other.
   size_t caller = 0;
   // For a node's call on another's behalf, unless it yields. Once that caller has gone, the call is withdrawn from its
   // nodes and ends with `canceled`. This is asked now and then until the call ends, and never of a quick one.

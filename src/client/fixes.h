@@ -17,7 +17,8 @@ inline auto last_fixes_of(const v1::Point& point) {
   return point.trail() | std::views::drop(std::max(0, point.trail_size() - kMostTrailFixes));
 }
 
-// Of a fix or a point, whose coordinates must be in range. The rest is only evidence, and nonsense counts as none.
+// Converts a fix or a point, whose coordinates must be in range. The rest is only evidence, and nonsense counts as
+// none.
 match::Fix fix_of(const auto& message) {
   constexpr double kMostSpeed = 150;
   constexpr double kWorstAccuracyM = 500;

@@ -19,7 +19,7 @@ struct Gate {
   void note_refusal(Instant now);
 
   Throttle throttle;
-  // Only for the ingest nodes.
+  // Only the gate to the ingest nodes has a window.
   std::optional<BatchWindow> window;
   Shedder shedder;
   // Oldest first. Some may have ended.
@@ -29,7 +29,7 @@ struct Gate {
   // The last run of answers with no stall in it.
   Instant first_answer = Instant::min();
   Instant last_answer = Instant::min();
-  // Until when an overload counts as costing trips.
+  // Until this time, an overload counts as costing trips.
   Instant sheds_until = Instant::min();
 };
 
@@ -62,7 +62,7 @@ class Gates {
   NodeChooser& peers_;
   const Pace& pace_;
   Callback<void(const CallPtr&)> start_;
-  // By the set of replicas and the caller.
+  // The key is the set of replicas and the caller.
   std::map<std::pair<uint64_t, size_t>, Gate> gates_;
 };
 

@@ -19,12 +19,13 @@ class Gatherer {
  public:
   using Done = Callback<void(Result<net::Response>)>;
 
-  // In trips. A node's matching calls wait for a batch that it has begun, and a larger one saves no more.
+  // A batch holds at most so many trips. A node's matching calls wait for a batch that it has begun, and a larger one
+  // saves no more.
   static constexpr uint32_t kMostWork = 40;
 
   explicit Gatherer(net::Loop& loop) : scope_(loop) {}
 
-  // As Loop::send, for a call whose effort gives its work.
+  // Works as Loop::send does, for a call whose effort gives its work.
   void send(Peer& peer, net::Request request, const Effort& effort, Done done);
 
  private:
@@ -47,7 +48,7 @@ class Gatherer {
   void send_together(Peer& peer, std::vector<Attempt> attempts);
   void hand_out(Peer& peer, std::vector<Attempt> attempts, const Result<net::Response>& reply);
 
-  // Of this turn.
+  // These groups have been gathered in the loop's present turn.
   std::vector<Group> groups_;
   net::Scope scope_;
 };

@@ -9,7 +9,7 @@
 
 namespace kestrel::client {
 
-// For one call at a time. A call that fails changes nothing.
+// A journey makes one call at a time. A call that fails changes nothing.
 class Journey {
  public:
   // The route must have its segments, as with `with_positions`. For an alternative, give the reply's `snapshot` too.

@@ -36,13 +36,14 @@ constexpr net::Method<v1::ListOverridesRequest, v1::ListOverridesResponse> kList
 constexpr net::Method<pb::GetRegionGridRequest, pb::GetRegionGridResponse> kGetRegionGrid{
     "/kestrel.client.pb.Routing/GetRegionGrid", net::Access::kView, net::Lane::kBulk};
 
-// On an answer, its snapshot. On a query, its floor.
+// On an answer this header gives its snapshot, and on a query it gives the oldest snapshot that will do.
 constexpr std::string_view kSnapshotHeader = "Kestrel-Snapshot";
 // A response has this header if its snapshot has `no_lease`, so that a caller can tell without reading the body.
 constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
 // On a request that carries Kestrel-Call: its caller will try no other node.
 constexpr std::string_view kPassOnHeader = "Kestrel-Pass-On";
-// On a call that a query node passes on. If another query node gets it, that one tries once, and does not let it wait.
+// This header marks a call that a query node passes on. If another query node gets it, that one tries once, and does
+// not let it wait.
 constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 // On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
 constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";

@@ -63,7 +63,7 @@ struct Peer {
 
 // What a call has been through.
 struct Past {
-  // In this round.
+  // These nodes have been tried in the present round.
   std::span<Peer* const> tried;
   bool was_sent = false;
   // A node has said that it is overloaded. A seed would only pass the work back to such nodes.

@@ -19,15 +19,15 @@ struct PendingCall : boost::intrusive::list_base_hook<boost::intrusive::link_mod
   Destination destination;
   net::Request request;
   Effort effort;
-  Callback<void(Result<net::Response>)> done;  // Empty once called.
+  Callback<void(Result<net::Response>)> done;  // This is empty once it has been called.
   Budget& budget;
   Instant made;
   Instant started;  // Later, if it was held back.
   Duration hedge_delay{};
-  Duration pause = kFirstPause;  // Before its next round.
+  Duration pause = kFirstPause;  // The call waits this long before its next round.
   // For a large query: how often it looks whether its nodes are lost.
   Duration look_period = Watcher::kPeriod;
-  // In this round.
+  // These nodes have been tried in the present round.
   boost::container::small_vector<Peer*, 4> tried;
   // Those that have yet to reply, of any round.
   boost::container::small_vector<Peer*, 4> awaited;
@@ -43,7 +43,7 @@ struct PendingCall : boost::intrusive::list_base_hook<boost::intrusive::link_mod
   // For a call that writes: the first failure after which it may have been carried out.
   std::optional<std::string> doubt;
   Duration answer_delay{};
-  // Null unless it yields.
+  // This is null unless the call yields.
   Gate* gate = nullptr;
 
   Duration time_allowed() const { return effort.deadline - made; }

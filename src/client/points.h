@@ -6,7 +6,7 @@
 
 namespace kestrel::client {
 
-// Of any message with a `lon` and a `lat`, which must be in range.
+// Takes any message with a `lon` and a `lat`, which must be in range.
 Coordinate place_of(const auto& message) { return Coordinate::from_degrees(message.lon(), message.lat()); }
 
 // Phones send a heading of -1 when they have none.

@@ -37,7 +37,7 @@ class Withdrawer {
 // It forgets old tags, but never takes a call for withdrawn that is not.
 class WithdrawnCalls {
  public:
-  // Borrows from the WithdrawnCalls.
+  // A watch borrows from the WithdrawnCalls, which must outlive it.
   class Watch {
    public:
     Watch() = default;

@@ -28,7 +28,7 @@ class LeastCosts {
     if (entries_[id].cost == kUnseen) search(id);
     return entries_[id].cost;
   }
-  // Of a step and all that follow it.
+  // Returns the least cost of a step and all that follow it.
   uint64_t by(Step step) {
     const uint64_t rest = step.to.valid() ? of(step.to) : 0;
     return rest == kNone ? kNone : rest + step.cost;

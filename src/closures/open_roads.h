@@ -43,7 +43,7 @@ class OpenRoads {
   // It is closed, or a turn onto it is ruled out.
   bool is_barred(SegmentId id) { return is_closed(id) || has(id, kEndsRuledTurn); }
   bool is_ruled_out(map::TurnKey turn);
-  // Of one of the map's own turns.
+  // The turn must be one of the map's own.
   bool is_open(map::TurnKey turn) { return !is_closed(turn.from) && !is_closed(turn.to) && !is_ruled_out(turn); }
   // Whether it passes a gate, or enters a road, that its hours shut to through traffic.
   bool is_shut(map::TurnKey turn);

@@ -26,7 +26,8 @@ struct Drive {
   std::vector<Piece> pieces;
   double length_m = 0;
   uint32_t driving_ms = 0;
-  // Of the turn onto the next, and of the wait and the turn before this one if the leg starts with those.
+  // This is the time of the turn onto the next drive, and of the wait and the turn before this one if the leg starts
+  // with those.
   uint32_t turn_ms = 0;
 };
 

@@ -200,7 +200,7 @@ void name_roundabout(const map::Map& map, const Drive& last, std::span<const Dri
   step.set_rotary_name(std::string{own.name});
 }
 
-// Of the drives from `first` up to `end`. The arrival has none.
+// Makes the step for the drives from `first` up to `end`. The arrival has none.
 Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size_t end, const Maneuver& maneuver) {
   const auto bearing = [&](const Drive& drive, const Piece& piece, uint16_t offset) {
     if (piece.from == piece.to) return bearing_at(map, drive.segment, offset);

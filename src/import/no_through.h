@@ -16,7 +16,7 @@ constexpr Limit kAlways = kNever - 1;
 
 struct Limits {
   std::function<Limit(SegmentId)> of_segment;
-  // Of passing the junction at the segment's head.
+  // This gives the limit on passing the junction at the segment's head.
   std::function<Limit(SegmentId)> of_gate_ahead = [](SegmentId) { return kNever; };
   // The turns that count. Others are left as they are, and are no way to anywhere.
   map::TurnFilter present = [](SegmentId, SegmentId) { return true; };

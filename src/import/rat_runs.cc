@@ -114,7 +114,7 @@ class Zones {
 
   const RoadNetwork& network_;
   boost::disjoint_sets_with_storage<> zones_;
-  // Of the public roads alone. Within one, no trip needs a zone.
+  // These components are made of the public roads alone. Within one, no trip needs a zone.
   map::StrongComponents components_;
   IdVector<SegmentId, uint8_t> inside_;
   // For each zone that is a shortcut.

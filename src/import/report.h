@@ -31,7 +31,7 @@ struct Report {
   uint64_t restrictions = 0;
   // Sentences about options that may not do what was meant.
   std::vector<std::string> warnings;
-  // Of the profiles after the first.
+  // These are the reports of the profiles after the first.
   std::vector<Report> further;
 };
 

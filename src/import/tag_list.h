@@ -59,7 +59,7 @@ class Tags {
     return std::ranges::any_of(
         pairs_, [&](Tag tag) { return tag.key.starts_with(stem) && tag.key.substr(stem.size()).starts_with(more); });
   }
-  // Of each key, the form for `direction` goes before the plain one.
+  // For each key, the form for `direction` goes before the plain one.
   template <typename List = Words>
   Tag find_first(const List& keys, std::string_view direction = "") const {
     for (const std::string_view key : keys) {

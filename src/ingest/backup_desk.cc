@@ -42,7 +42,7 @@ net::Task<> BackupDesk::answer(net::Call<snapshot::pb::Empty, snapshot::pb::Back
   call.reply(backup);
 }
 
-// Of a snapshot that has every order which was acknowledged before the call.
+// The backup is of a snapshot that has every order which was acknowledged before the call.
 net::Task<Result<snapshot::pb::Backup>> BackupDesk::take() {
   if (const auto known = book_.newest_snapshot(); !known) co_return error_of(known);
   const Result<OrderBook::Orders> orders = co_await book_.read();

@@ -20,18 +20,18 @@ struct IngestOptions {
   std::filesystem::path data;
   // The file of base/anchor.h, or empty for none.
   std::filesystem::path anchor;
-  // As in store::ReplicaOptions.
+  // store::ReplicaOptions explains this option.
   bool restarts_cautiously = false;
-  // For calls to other nodes.
+  // The node presents these when it calls other nodes.
   net::Credentials credentials;
   // The cluster's secret before the one in `credentials`, if that has just been changed.
   std::string previous_secret;
   Duration snapshot_period = timers::kSnapshotPeriod;
-  // As in cluster::DirectoryOptions.
+  // cluster::DirectoryOptions explains this option.
   std::optional<Duration> calm_period;
   size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
   store::Budgets budgets;
-  // For the regions that this node adopts.
+  // So many threads work on the regions that this node adopts.
   int threads = 2;
   snapshot::pb::Voter voter;
   snapshot::VoteDisk* votes = nullptr;

@@ -81,7 +81,7 @@ class OrderBook {
   uint64_t last_drawn_ = 0;
   uint64_t last_ballot_ = 0;
   Orders last_read_;
-  // The oldest first.
+  // The oldest waiter comes first.
   std::vector<Waiter> waiters_;
   bool is_reading_ = false;
   net::Scope scope_;

@@ -28,7 +28,7 @@ struct PipelineOptions {
   snapshot::pb::Voter voter;
   CarLabels cars;
   traffic::UsualSettings usual;
-  // As for Owners.
+  // This limit is passed to Owners, which explains it.
   std::optional<uint64_t> max_memory;
   // Borrowed. With none, a restart loses the node's vote.
   snapshot::VoteDisk* votes = nullptr;

@@ -11,9 +11,9 @@
 namespace kestrel::ingest {
 
 struct TrafficOptions {
-  // For calls to other nodes.
+  // The node presents these when it calls other nodes.
   net::Credentials credentials;
-  // For matching and sealing, over all regions.
+  // All regions share these threads for matching and sealing.
   int threads = 2;
   traffic::UsualSettings usual;
   uint64_t max_memory = UINT64_MAX;

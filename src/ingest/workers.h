@@ -38,7 +38,7 @@ class Workers {
     return future;
   }
 
-  // For any job. If it throws, `if_thrown` is called on the loop, and `future` is not set.
+  // Runs any job. If it throws, `if_thrown` is called on the loop, and `future` is not set.
   template <typename Job>
   void run(net::Loop& loop, Job job, Pace pace, net::Future<std::invoke_result_t<Job&>> future,
            Callback<void(Error)> if_thrown) {

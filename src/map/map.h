@@ -230,7 +230,7 @@ class Map {
   LocaleId locale_of(SegmentId id) const { return locale_of(segment(id).start_of_road()); }
   bool drives_on_left(SegmentId id) const { return locale(locale_of(id)).drives_on_left != 0; }
 
-  // Of the file's format.
+  // Returns the version of the file's format.
   uint32_t version() const { return version_; }
 
   // For prefetching and for code that reads whole arrays.
@@ -254,7 +254,7 @@ class Map {
     std::shared_ptr<const Views> share;
   };
 
-  // Of a map with the file's whole arrays. Returns the car's.
+  // Call this on a map that has the file's whole arrays. It returns the car's view.
   Map make_views() const;
 
   std::shared_ptr<const MapFile> file_;

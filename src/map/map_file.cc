@@ -48,7 +48,7 @@ struct Header : Preamble {
   size_t size() const { return checksum_offset() + sizeof checksum; }
 
   std::vector<Section> sections;
-  // Of everything above, and so of the whole content.
+  // The checksum covers everything above, and so the whole content.
   uint64_t checksum = 0;
 };
 

@@ -46,7 +46,7 @@ constexpr size_t kMostOpenStands = 4;
 // Even the widest scatter soon has a step as short as this, with which a stand can begin.
 constexpr float kLongestFirstStepM = 25;
 
-// Of a longer time between two fixes than the straight line takes at a crawl, the car stood the rest.
+// If two fixes are further apart in time than the straight line takes at a crawl, the car stood for the rest.
 double driving_s(double elapsed_s, double line_m) {
   constexpr double kLongestIdleS = 90;
   constexpr double kSlowSpeed = 5;
@@ -86,7 +86,7 @@ class Explainer {
     const Chain* before = nullptr;
     size_t reading = 0;
     Link link = Link::kStarts;
-    // Of all readings up to this one, and of the last link's roads alone.
+    // The first is the cost of all readings up to this one, and the second that of the last link's roads alone.
     float cost = 0;
     float roads_cost = 0;
     float length_m = 0;

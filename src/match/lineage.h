@@ -59,7 +59,7 @@ class Lineage {
   }
   void start_generation();
   void keep(Way way, Spot spot, float driven_m);
-  // Of the parent of that rank.
+  // Returns the distance driven by the parent of that rank.
   float driven_m(size_t rank) const { return best_step_ == kNoStep ? 0 : steps_[best_step_ + rank].driven_m; }
   void note(Way winner, const Contest& contest) {
     constexpr float kLeastChangeM = 50;

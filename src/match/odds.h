@@ -25,7 +25,7 @@ class Odds {
   bool is_repeat(size_t to) const { return to > 0 && readings_[to].place == readings_[to - 1].place; }
 
   float seconds(size_t from, size_t to) const;
-  // Of the line through all readings between two.
+  // Returns the length of the line through all readings between two.
   float along_m(size_t from, size_t to) const { return static_cast<float>(steps_[to].along_m - steps_[from].along_m); }
   // That of a drive of some length between two readings, less what GPS error explains.
   float mean_speed(size_t from, size_t to, float length_m) const;

@@ -52,7 +52,7 @@ class Stand {
   static constexpr float kFreshCostPerS = 0.7F;
 
   struct Error {
-    // Of all fixes so far.
+    // This is the cost of all fixes so far.
     float cost = 0;
     // On each axis.
     float variance = 0;

@@ -19,7 +19,7 @@ struct Whereabouts {
   float cost = 0;
   // The segment's copy for the restriction via ways that the driver has entered, if any.
   SegmentId copy;
-  // Of its road there.
+  // This is the direction of its road at that position.
   Vec direction;
 };
 

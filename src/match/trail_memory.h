@@ -66,7 +66,7 @@ class TrailMemory {
   Trace trace_;
   boost::container::static_vector<Whereabouts, kMostPlaces> places_;
   boost::container::static_vector<Belief, kMostPlaces> beliefs_;
-  // Of the two latest fixes, as the device gave them. Only the latest is kept in the text.
+  // These are the headings of the two latest fixes, as the device gave them. Only the latest is kept in the text.
   float heading_ = Fix::kUnknown;
   float heading_before_ = Fix::kUnknown;
   bool stands_ = false;

@@ -38,7 +38,7 @@ class CallCounter {
  public:
   // `route` is a small number, such as Router::Route::number.
   void count(size_t route, int status, Duration took, const Caller* caller = nullptr);
-  // By route.
+  // Returns the counts, indexed by the route's number.
   std::vector<CallCounts> read() const;
 
  private:

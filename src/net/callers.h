@@ -18,11 +18,11 @@ constexpr std::string_view kCallerHeader = "Kestrel-Caller";
 struct CallerSettings {
   std::string name;
   std::vector<std::string> tokens;
-  // Of kQuery, kIngest and kAdmin. None of them implies another.
+  // The caller may have any of kQuery, kIngest and kAdmin. None of them implies another.
   std::vector<Access> may;
   // Its weight while the node is busy.
   double share = 1;
-  // For its queries and pushes. 0 stands for no limit.
+  // This limits the caller's queries and pushes in flight. 0 stands for no limit.
   int64_t max_in_flight = 0;
 };
 

@@ -34,7 +34,7 @@ class Headers {
     }
   }
 
-  // Lines of "Name: value\r\n".
+  // The text consists of lines of the form "Name: value\r\n".
   const std::string& text() const { return text_; }
 
  private:
@@ -80,7 +80,7 @@ bool equal_ignoring_case(std::string_view a, std::string_view b);
 // Reads a whole decimal number, as in a header.
 std::optional<uint64_t> parse_unsigned(std::string_view text);
 
-// "http://host:port" or "https://host:port".
+// An address is written "http://host:port" or "https://host:port".
 struct Address {
   // The scheme may be left out ("host:port"), and so may the port.
   static Result<Address> parse(std::string_view url);

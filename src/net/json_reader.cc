@@ -145,7 +145,7 @@ class Reader {
     return rival == givens.end() || refuse(fmt::format("cannot be given with {}", rival->field->json_name));
   }
 
-  // Of a field that comes twice the last counts, where the wire format would join the two.
+  // If a field comes twice, the last one counts, whereas the wire format would join the two.
   void drop_earlier(const Field& field, Givens& givens) {
     const auto earlier =
         std::find_if(givens.begin(), givens.end(), [&](const Given& one) { return one.field == &field; });

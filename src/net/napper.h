@@ -30,7 +30,7 @@ class Napper {
     unhurried_ = hurried_ = 0;
   }
 
-  // As of the last review.
+  // Returns what the last review decided.
   bool naps() const { return naps_; }
 
  private:

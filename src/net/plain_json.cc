@@ -17,7 +17,7 @@ using Field = MessageShape::Field;
 // Text is read a word at a time.
 static_assert(std::endian::native == std::endian::little);
 constexpr uint64_t kEachByte = UINT64_MAX / UINT8_MAX;
-// So many fit 64 bits.
+// Any number with so many digits fits in 64 bits.
 constexpr ptrdiff_t kMostDigits = 19;
 constexpr auto kPowersOfTen = [] {
   std::array<int64_t, kMostDigits> powers{1};

@@ -85,7 +85,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
       Tcp::resolver resolver{acceptor_.get_executor()};
       const auto found = resolver.resolve(address.host, std::to_string(address.port), Tcp::resolver::numeric_service);
       acceptor_ = Tcp::acceptor{acceptor_.get_executor(), found.begin()->endpoint()};
-      // As many as net.core.somaxconn allows. A caller that finds the queue full tries again only after a second.
+      // The queue is as long as net.core.somaxconn allows. A caller that finds the queue full tries again only after a
+      // second.
       acceptor_.listen(std::numeric_limits<int>::max());
       acceptor_.non_blocking(true);
       endpoint_ = acceptor_.local_endpoint();

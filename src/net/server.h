@@ -15,19 +15,19 @@ struct ServerOptions {
   std::string listen = "127.0.0.1:0";
   size_t threads = 1;
   Security security;
-  // For calls that handlers make from the server's loops.
+  // Handlers present these when they make calls from the server's loops.
   Credentials credentials;
 
   size_t max_header_bytes = size_t{64} << 10;
   size_t max_body_bytes = size_t{16} << 20;
-  // For requests to kNode methods, which carry whole regions.
+  // This limit applies to requests to kNode methods, which carry whole regions.
   size_t max_node_body_bytes = size_t{256} << 20;
   // For all of clients' large requests, from their first byte until their handlers let go. Nodes have twice as much of
   // their own for those that are arriving.
   size_t max_receiving_bytes = size_t{256} << 20;
-  // For clients' other calls that each thread's handlers hold.
+  // This limits the clients' other calls that each thread's handlers hold.
   size_t max_small_calls_bytes = size_t{64} << 20;
-  // For all that each thread holds for strangers. See Security::knows_caller.
+  // This limits all that each thread holds for strangers. Security::knows_caller says who is one.
   size_t max_strangers_bytes = size_t{16} << 20;
   // For all the responses that clients have not yet taken.
   size_t max_unsent_bytes = size_t{256} << 20;

@@ -22,7 +22,7 @@ struct Tracing {
   // `took` runs from the call's arrival.
   void add_to(Response& response, Duration took) const;
 
-  // X-Request-Id and traceparent.
+  // These are the request's X-Request-Id and traceparent headers.
   Headers ids;
   bool wants_timing = false;
 };

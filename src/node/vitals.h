@@ -33,7 +33,7 @@ struct Vitals {
   // The newest that a query node has staged, or that an ingest node knows to be committed. May be null.
   snapshot::SnapshotPtr snapshot;
   Duration degraded_after = snapshot::kDegradedAfter;
-  // Of a query node: what its metrics take, besides the live one.
+  // On a query node, this is what its metrics take, besides the live one.
   std::optional<uint64_t> metric_bytes;
   std::optional<query::MemoryAccount> memory;
   // The named ones.

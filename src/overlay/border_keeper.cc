@@ -56,7 +56,7 @@ class BorderKeeper::Units final : public CustomizedUnits {
 
   SpeedSource speeds_of(const Unit& unit) const;
   uint64_t hash_speeds(const Unit& unit) const;
-  // Of a unit with none below it: its top cell, and its entry-to-exit times.
+  // Computes the top cell and the entry-to-exit times of a unit that has no units below it.
   std::pair<CellCosts, kernels::Costs> fill(const Unit& unit, Arena& arena) const;
   CellTable join_children(const Unit& unit, Arena& arena) const;
   uint64_t update_children(const Unit& unit);
@@ -69,7 +69,7 @@ class BorderKeeper::Units final : public CustomizedUnits {
   std::vector<State> states_;
   HugeVector<uint32_t> times_;
   BorderMeter meter_;
-  // Only during a call of `border`.
+  // These are valid only during a call of `border`.
   std::span<const map::Speed> speeds_;
   std::span<const map::Wait> waits_;
 };

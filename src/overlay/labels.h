@@ -32,7 +32,8 @@ class LabelLayout {
   // False if the cuts are so wide that labels would be slower than the search that they replace, or too large to index.
   bool is_worth_labelling() const;
   bool has_lengths() const;
-  // Of this object, the most that one snapshot's labels can take without lengths, and what those would add.
+  // These give the size of this object, the most that one snapshot's labels can take without lengths, and what lengths
+  // would add.
   size_t bytes() const;
   size_t most_label_bytes() const;
   size_t length_bytes() const;
@@ -50,7 +51,7 @@ std::shared_ptr<const RegionLabels> make_labels(std::shared_ptr<const LabelLayou
                                                 std::shared_ptr<const RegionCosts> costs,
                                                 const RegionLabels* previous = nullptr);
 
-// With what they share with other snapshots.
+// The size includes what the labels share with other snapshots.
 size_t bytes_of(const RegionLabels& labels);
 bool has_lengths(const RegionLabels& labels);
 

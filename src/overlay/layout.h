@@ -12,7 +12,7 @@ namespace kestrel::overlay {
 
 struct CellTree;
 
-// For leaves of RegionLayout::kLeafSegments.
+// This recipe lays out cells whose leaves have the size RegionLayout::kLeafSegments.
 extern const map::LayoutRecipe kCellsRecipe;
 
 // One region's cells. Immutable, and safe to share between threads. Keeps the map open.

@@ -36,8 +36,8 @@ const RegionLabels* labels_of_all(const Costs& costs, std::span<const End> sourc
   return costs.labels[regions.front()].get();
 }
 
-// With lengths. A fan pays for each pair, and a table for each end. Far pairs cost several times as much as near ones,
-// and each fan as much as a few more.
+// This choice is for matrices with lengths. A fan pays for each pair, and a table for each end. Far pairs cost several
+// times as much as near ones, and each fan as much as a few more.
 bool fans_beat_table(std::span<const End> sources, std::span<const End> targets) {
   constexpr size_t kFarPairsAnEnd = 5, kPairsAFan = 5;
   constexpr double kNearM = 20'000;

@@ -31,7 +31,7 @@ struct Label {
   RegionId region;
   Direction direction = Direction::kFromSource;
   std::vector<uint32_t> times_ms;
-  // Empty unless asked for.
+  // This is empty unless lengths were asked for.
   std::vector<uint64_t> lengths_cm;
 };
 
@@ -68,15 +68,15 @@ struct Gap {
 };
 
 struct Route {
-  // Of the whole route, gaps included.
+  // The time and the length are those of the whole route, including its gaps.
   uint32_t time_ms = 0;
   uint64_t length_cm = 0;
   // The positions used. For a label, the segment is none until the gap is filled.
   map::Position source;
   map::Position target;
-  // In driving order, from the source's segment to the target's. One segment alone if the trip stays on it.
+  // The segments are in driving order, from the source's to the target's. There is only one if the trip stays on it.
   std::vector<SegmentId> segments;
-  // In driving order.
+  // The gaps are in driving order.
   std::vector<Gap> gaps;
   // Ascending: exactly the regions that the route touches.
   std::vector<RegionId> regions;
@@ -86,14 +86,14 @@ struct Route {
 struct RouteLine {
   uint32_t time_ms = 0;
   uint64_t length_cm = 0;
-  // As in map::Line.
+  // The polyline is encoded as in map::Line.
   std::string polyline;
   std::vector<Coordinate> passed;
   std::vector<RegionId> regions;
   std::vector<map::TollRun> tolls;
 };
 
-// What fills a gap.
+// A stretch is what fills a gap.
 struct Stretch {
   std::vector<SegmentId> segments;
   // The position used, if the gap starts at the source or ends at the target.
@@ -115,7 +115,7 @@ struct ComingTrip {
 struct Detours {
   static constexpr size_t kMostPlateaus = 16;
 
-  // Of other regions only the borders are seen.
+  // The search looks inside this region, and sees only the borders of the others.
   RegionId region;
   uint32_t fastest_ms = 0;
   uint32_t limit_ms = 0;
@@ -127,9 +127,9 @@ struct Plateau {
   // The least is the most promising.
   std::pair<int64_t, uint32_t> rank() const;
 
-  // Of the whole trip.
+  // This is the time of the whole trip that passes over the plateau.
   uint32_t time_ms = 0;
-  // From the source to the heads of these segments.
+  // These are the times from the source to the heads of the plateau's first and last segments.
   uint32_t to_first_ms = 0;
   uint32_t to_last_ms = 0;
   SegmentId first;

@@ -14,7 +14,7 @@ class GatedTrips {
   static std::unique_ptr<GatedTrips> to(const overlay::Costs& costs, const Side& targets, bool with_lengths);
   GatedTrips(const map::Map& map, closures::Approaches approaches, size_t targets, bool with_lengths);
 
-  // As for a Job.
+  // These two follow the contract of a Job's methods of the same names.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search, const Side& sources);
   net::Task<Result<>> solve(AcrossRegions& regions, const Side& sources);
 

@@ -10,7 +10,7 @@ namespace kestrel::query {
 // points. Until then the key is random. It takes 64 MB for about a tenth of a second.
 void derive_hint_key(std::string_view secret);
 
-// A map::Seal.
+// Hashes under that key, which callers lack, so that it can serve as a map::Seal.
 uint64_t hash_with_hint_key(std::string_view bytes);
 
 }  // namespace kestrel::query

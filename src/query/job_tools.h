@@ -15,7 +15,7 @@ struct JobTools {
   net::Scope& scope;
   // Null where only the live metric is asked for.
   MetricKeeper* metrics;
-  // Of the call that has this copy.
+  // Each call has its own copy of the tools, and this is that call's origin.
   Origin origin;
 
   JobTools for_call(Origin own) const { return {search, replier, replicas, scope, metrics, own}; }

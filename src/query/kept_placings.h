@@ -25,7 +25,7 @@ class KeptPlacings {
   KeptPlacings& operator=(const KeptPlacings&) = delete;
   ~KeptPlacings();
 
-  // As map::snap_each. Returns how many pins it found.
+  // Does the work of map::snap_each, and returns how many of the pins it found among those that it keeps.
   size_t snap_each(const map::Map& map, std::span<const map::Snapping> all, Luck& luck);
 
  private:

@@ -38,7 +38,7 @@ Result<> check_request(const v1::RouteRequest& request);
 Result<> check_request(const v1::NavigateRequest& request);
 Result<> check_request(const v1::MatchRequest& request);
 Result<> check_request(const v1::IsochroneRequest& request);
-// Only for the batch as a whole. What is wrong with one of its calls is that call's result.
+// Checks only the batch as a whole. What is wrong with one of its calls is that call's result.
 Result<> check_request(const v1::BatchRequest& request);
 
 // A trip's time, unless it is 0, is from an hour ago to a year ahead. This node's clock may be wrong and the snapshot

@@ -38,13 +38,13 @@ struct CallPoints {
         starts(1),
         wants_hints(call.with_positions() || call.with_segment_times()),
         profile(profile_in(call)) {}
-  // A source's `via`.
+  // Takes the waypoints of one source's `via`.
   CallPoints(const Points& waypoints, Profile of_source)
       : lists{&waypoints}, starts(0), wants_hints(false), profile(of_source) {}
 
   // The second may be null.
   std::array<const Points*, 2> lists;
-  // So many come first where trips start.
+  // The first so many points are starts of trips, and the rest are ends.
   int starts;
   bool wants_hints;
   Profile profile;
@@ -59,7 +59,7 @@ struct Snapped {
   Profile profile = Profile::kCar;
   ShortList<map::Pin, 2> pins;
   Snaps snaps;
-  // For the reply. Empty unless it wants them.
+  // These go into the reply. The list is empty unless the call wants hints.
   std::vector<std::string> hints;
   // How many points' `previous_hint` is known to have been heeded.
   int heeded = 0;
@@ -96,7 +96,7 @@ const char* problem_with_previous_hint(const map::Map& map, const v1::Point& poi
 
 void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const char* side, size_t index,
                 std::string reason);
-// All but its positions.
+// Writes all of the placement except its positions.
 void write_place(const map::Snap& snap, std::string hint, v1::Placement& placement);
 
 // Why a point has no place.
@@ -139,7 +139,7 @@ class Side {
 
   overlay::Direction direction() const { return direction_; }
   size_t point_count() const { return point_count_; }
-  // By point, and then by region.
+  // The parts are sorted by point, and then by region.
   std::span<const Part> parts() const { return span_of(parts_); }
   bool has_one_part_a_point() const { return one_part_a_point_; }
   std::span<const map::Position> positions(const Part& part) const {
@@ -147,7 +147,7 @@ class Side {
   }
 
   overlay::End end(const Part& part) const { return {.positions = positions(part), .place = part.place}; }
-  // One for each part.
+  // Returns one end for each part.
   Ends ends() const;
   bool is_held(const overlay::Costs& costs) const;
 

@@ -268,7 +268,7 @@ void QueryRole::report_lease(cluster::pb::Report& report, Instant now) {
   if (!lease_.has_joined() && now < *leased_since_ + kLongestJoining) report.set_problem("it is joining the voters");
 }
 
-// Of a map that is yet to be served, or no longer is, a region is ready once its layout is.
+// If a map is yet to be served, or no longer is, a region of it is ready once its layout is.
 std::vector<RegionId> QueryRole::ready_regions(const std::string& map_id) const {
   const StagedPtr answering = shelf_.choose(0);
   const StagedPtr staged = answering ? answering : shelf_.newest();

@@ -18,7 +18,7 @@
 namespace kestrel::query {
 
 struct QueryOptions {
-  // For calls to other nodes.
+  // The node presents these when it calls other nodes.
   net::Credentials credentials;
   Duration degraded_after = snapshot::kDegradedAfter;
   snapshot::pb::Voter voter;
@@ -29,7 +29,7 @@ struct QueryOptions {
   bool answers_without_lease = false;
   // For the metrics that are not live. 0 stands for an eighth of the node's memory.
   uint64_t metric_bytes = 0;
-  // See MetricOptions.
+  // These metrics are made before any call asks for them, as MetricOptions describes.
   std::set<MetricId> kept_metrics;
 };
 
@@ -155,7 +155,7 @@ class QueryRole {
   MetricKeeper metrics_;
   std::vector<std::unique_ptr<Worker>> workers_;
   CostMeter costs_;
-  // One for each BulkLane.
+  // There is one pool for each BulkLane.
   std::array<Pool, kBulkLanes> pools_;
   // When it first had a lease.
   std::optional<Instant> leased_since_;

@@ -69,7 +69,7 @@ class Calendar {
     // The peer's calendar less our BootClock, which stays true while it is away.
     int64_t offset_ms = 0;
     Instant taken;
-    // Likewise for the clock of its senders.
+    // This is the same reading for the clock of the peer's senders.
     std::optional<SendersClock::Reading> senders;
   };
 

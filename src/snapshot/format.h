@@ -51,7 +51,7 @@ inline bool is_blank(const pb::Seal& seal) { return seal.speeds() == 0; }
 pb::Checkpoint checkpoint_of(const pb::Seal& seal);
 // The speeds and evidence of that moment.
 pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region);
-// Those that answers rest on, and those that only owners need.
+// The first lists the blobs that answers rest on, and the second those that only owners need.
 std::vector<store::BlobHash> blobs_for_answers(const pb::Seal& seal);
 std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal);
 

@@ -15,7 +15,8 @@ namespace {
 // The silence of a few cars in a live fleet, or of passers-by, is no famine.
 constexpr uint32_t kPassersInBusiest = 20;
 constexpr uint32_t kTooManyToPass = 2 * SquareFeed::kSeveralDrivers;
-// In a minute. Releases up to 0.8.0 store and expect the usual fixes, and phones send one every 1 to 4 s.
+// This is a driver's fixes in a minute. Releases up to 0.8.0 store and expect the usual fixes, and phones send one
+// every 1 to 4 s.
 constexpr double kFixesPerDriver = 30;
 // Places with a living feed lie within a round or two of each other.
 constexpr int64_t kStaleLagMs = to_ms(2 * timers::kMaxSnapshotPeriod);

@@ -35,11 +35,11 @@ bool has_feed_returned(const pb::Seal& earlier, const pb::Seal& later);
 
 // The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
 struct Famine {
-  // For an operator. Empty if no place is starved.
+  // Returns a text for an operator, which is empty if no place is starved.
   std::string describe() const;
 
   size_t places = 0;
-  // Of the one that is usually busiest.
+  // The members from here on describe the starved place that is usually busiest.
   Coordinate centre;
   uint32_t usual_drivers = 0;
   int64_t silent_ms = 0;
@@ -71,7 +71,7 @@ class PlaceIndex {
   void name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const;
   bool has_vendors() const { return !vendors_.empty(); }
 
-  // Of the places that a route only `passed`, those count that usually have a feed, or have an old jam. So an empty
+  // A place that a route only `passed` counts if it usually has a feed, or has an old jam. So an empty
   // country road does not.
   Oldest oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed = {}) const;
   // Starts loading what that will read for a point.
@@ -112,7 +112,7 @@ class PlaceIndex {
     uint32_t lag_ms = 0;
   };
 
-  // By row, with the oldest first.
+  // The key is the row, and within a row the oldest square comes first.
   using StaleRows = std::map<int32_t, std::vector<Stale>>;
 
   struct Vendor {
@@ -133,12 +133,12 @@ class PlaceIndex {
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   StaleRows stale_;
   StaleRows by_vendor_;
-  // By probes, and by vendors too.
+  // The first of these counts only probes, and the second counts vendors too.
   Instant newest_ = Instant::min();
   Instant newest_of_all_ = Instant::min();
   Famine famine_;
   bool may_soon_starve_ = false;
-  // Ascending.
+  // The squares are in ascending order.
   std::vector<Square> with_old_jam_;
   std::vector<Square> with_history_;
   std::map<Square, Vendor> vendors_;

@@ -17,7 +17,7 @@ constexpr std::string_view kChangesMagic = "KSC1";
 // A reader that has nothing fetches up to so many. Regions differ, so that few are sent whole at once.
 size_t most_blobs(RegionId region) { return 24 + region.value % 12; }
 
-// Of speeds or waits.
+// The values are speeds or waits, which take a byte each.
 template <typename T>
 std::span<uint8_t> bytes_of(std::vector<T>& values) {
   static_assert(sizeof(T) == 1);

@@ -22,7 +22,7 @@ class SendersClock {
   struct Reading {
     // That time less the BootClock.
     int64_t offset_ms = 0;
-    // When anything last arrived.
+    // This is when anything last arrived.
     Instant heard;
   };
 
@@ -38,7 +38,7 @@ class SendersClock {
   mutable std::mutex mutex_;
   Instant window_began_;
   Instant heard_;
-  // Of the present window and the one before it.
+  // These counts cover the present window and the one before it.
   Counts both_;
   Counts present_;
 };

@@ -68,13 +68,13 @@ struct Snapshot {
   void note_overdue(RegionId region, Instant from) const {
     if (from < overdue[region]) std::atomic_ref{overdue[region]}.store(from, std::memory_order_relaxed);
   }
-  // Of the first profile that has one.
+  // Returns the famine of the first profile that has one.
   const Famine& famine() const;
 
   pb::Manifest manifest;
-  // One for each seal.
+  // This has one entry for each seal.
   IdVector<RegionId, Freshness> freshness;
-  // The cars' places.
+  // These are the places of the car profile.
   PlaceIndex places;
   ByProfile<PlaceIndex> other_places;
   // See overrides/overdue.h. It alone changes after the snapshot is posted, when a later one brings a closure.

@@ -46,7 +46,7 @@ struct SourceDates {
   // Every batch that was acknowledged before this is counted.
   Stamp complete;
   std::map<Square, Probes> probes;
-  // As in Places.
+  // This means the same as `jam_age_ms` in Places.
   int64_t jam_age_ms = 0;
   std::vector<Vendor> vendors;
   // Where old probes give way to the vendors of other regions too.

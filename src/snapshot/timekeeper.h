@@ -51,7 +51,7 @@ class Timekeeper {
   void resume(int64_t unix_ms, Instant now);
 
  private:
-  // Of the newest manifest.
+  // This is the id of the newest manifest.
   std::optional<uint64_t> id_;
   bool follows_calendar_ = true;
   Stamp resumed_;

@@ -74,7 +74,7 @@ struct Accepted {
 };
 
 struct KeptIds {
-  // Of committed manifests, ascending.
+  // These are the ids of committed manifests, in ascending order.
   std::vector<SnapshotId> ids;
   // No majority has confirmed the list.
   bool may_lack_some = false;

@@ -45,7 +45,7 @@ class BorrowedSpeeds {
 
   BorrowedSpeeds(map::Map map, RegionId region);
 
-  // Ascending by index.
+  // The twins are sorted by index.
   std::span<const Twin> twins() const { return twins_; }
 
   struct Sides {

@@ -151,7 +151,7 @@ std::optional<map::Position> CarryOver::carry(map::Position position, const Succ
   return std::nullopt;
 }
 
-// In driving order.
+// The parts are returned in driving order.
 std::vector<CarryOver::Stretch> CarryOver::carry(Stretch stretch) const {
   Successors onto = successors_in_any_region(stretch.segment);
   const std::optional<map::Position> start = carry({stretch.segment, stretch.from}, onto);
@@ -230,7 +230,7 @@ void CarryOver::carry(SavedGate gate, IdRange<SegmentId> source) {
   }
 }
 
-// Of a car that two regions know, the one that heard it last counts.
+// If two regions know a car, the one that heard it last counts.
 void CarryOver::carry(DelayedCar car, IdRange<SegmentId> source) {
   const std::vector<Stretch> parts =
       carry(Stretch{source[car.index], std::min(car.since_offset, car.offset), car.offset});

@@ -89,14 +89,14 @@ class CarryOver {
   WatchedSegments watched_{to_, region_};
   std::vector<Known> known_;
   std::vector<CutJam> cut_jams_;
-  // By row, column and group.
+  // The key is the row, the column and the group.
   std::map<std::tuple<int32_t, int32_t, uint32_t>, Lasting> lasting_;
   std::vector<Spell> spells_;
   // The numbers of each driver's spells.
   std::unordered_map<uint32_t, std::vector<size_t>> spells_of_;
   std::map<uint32_t, SavedGate> gates_;
   std::vector<AwaitedCar> awaited_;
-  // By driver.
+  // The key is the driver.
   std::map<uint32_t, DelayedCar> delayed_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;

@@ -56,7 +56,8 @@ class Sample {
   std::array<int32_t, kSample + 1> tags_;
 };
 
-// From that tick on. An outage is left out of the minute, and so is a dip at its edge, where it cut legs short.
+// The minute starts at the tick `first`. An outage is left out of the minute, and so is a dip at its edge, where it cut
+// legs short.
 uint32_t least_in_a_minute(std::span<const uint32_t> by_tick, size_t first) {
   if (by_tick[first] == 0) return 0;
   if (const uint32_t least = std::ranges::min(by_tick.subspan(first, kTicksPerMinute + 1)); least != 0) return least;

@@ -57,7 +57,7 @@ struct UnderWay {
   int64_t ended_after_fix_ms : 31 = 0;
 };
 
-// By the squares' keys.
+// A census is indexed by the squares' keys.
 using Census = std::unordered_map<uint32_t, SquareCensus>;
 
 void merge(const Census& from, Census& into);
@@ -80,8 +80,9 @@ class DriversByTick {
   std::vector<MinuteDrivers> by_minute_and_lateness() const;
   // The most drivers at any tick of which `is_much_overdue` holds.
   uint32_t most_overdue() const;
-  // Of the drivers with whom a feed began, the most that were under way for half a minute. The feed begins once it has
-  // `least_feed` drivers. It is 0 if that was before these minutes, or if fewer had been under way for over a minute.
+  // Counts the drivers with whom a feed began, and returns the most that were under way for half a minute. The feed
+  // begins once it has `least_feed` drivers. It is 0 if that was before these minutes, or if fewer had been under way
+  // for over a minute.
   uint32_t at_opening(uint32_t least_feed) const;
   // The latest of the first `ticks` at which so many were under way. A few drivers reach a brief peak by chance. So up
   // to kSample must have been for a minute, like the usual ones, unless there are twice as many.

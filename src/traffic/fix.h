@@ -31,7 +31,7 @@ struct Fix {
   bool operator==(const Fix&) const = default;
 
   DriverHash driver = 0;
-  // By the device's own clock.
+  // This time is by the device's own clock.
   int64_t unix_ms = 0;
   Coordinate place;
   // Degrees clockwise from north, up to 360.

@@ -37,7 +37,7 @@ struct FixTimes {
     return static_cast<float>(std::max<int64_t>(now_unix_ms - fix_unix_ms + int64_t{1000} * lead_s, 0)) * 1e-3F;
   }
 
-  // Of the latest fix, matched or not.
+  // This is the time of the latest fix, whether or not it was matched.
   int64_t seen_unix_ms = 0;
   // The latest long time without a fix, which may be all time before the first.
   int64_t gap_from_unix_ms = 0;

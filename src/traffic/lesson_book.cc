@@ -13,7 +13,7 @@ constexpr float kOldestS = 600;
 constexpr float kLongestQueueS = 120;
 constexpr float kFastestPace = 0.4F;
 constexpr float kSlowestPace = 10;
-// As in Flow.
+// Flow uses the same limit.
 constexpr float kSlowestAlonePace = 2.5F;
 constexpr float kLeastPassages = 0.02F;
 

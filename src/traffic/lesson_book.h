@@ -22,7 +22,7 @@ class LessonBook {
   // All since the last call.
   std::vector<history::Lesson::Road> take();
 
-  // For the live feed, in place of that. A lesson ends with its half hour, and only the last few are kept.
+  // The live feed calls this in place of take(). A lesson ends with its half hour, and only the last few are kept.
   void pass_time(int64_t now_unix_ms);
   // An owner reads these before each round. Reading changes nothing, so a book that only repeats the owner's steps
   // stays equal to the owner's.

@@ -29,7 +29,8 @@ class MapTraffic {
   IdVector<SegmentId, map::Weight> weights();
   // As a seal made now would hold it.
   Estimate seal(RegionId region);
-  // Likewise, with only the speeds, the waits and the evidence. Threads may ask for different regions at once.
+  // Does the same, but gives only the speeds, the waits and the evidence. Threads may ask for different regions at
+  // once.
   Estimate speeds(RegionId region);
   // Tells each region what its neighbours have heard, as the publisher does after a round of seals.
   void share_news();

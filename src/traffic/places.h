@@ -52,7 +52,7 @@ class Places {
   struct Times {
     // The newest time of any place, which is 0 before any has one.
     Stamp newest;
-    // By square.
+    // The entries are sorted by square.
     std::vector<SquareFeed> entries;
     // The longest that any jam has gone without a fix, but for those by which an entry is dated.
     int64_t jam_age_ms = 0;
@@ -63,7 +63,7 @@ class Places {
   // What else a later owner needs, to go on exactly as this one would.
   struct Memory {
     bool operator==(const Memory&) const = default;
-    // Adds another region's.
+    // Adds another region's memory to this one.
     void merge(const Memory& other);
 
     Census census;
@@ -100,7 +100,7 @@ class Places {
   // Dates every place. The rest is as of the last call.
   void close_round();
 
-  // Takes Expected::vendor_squares.
+  // Takes the squares that Expected::vendor_squares lists.
   void note_vendors(std::vector<Square> squares) { vendor_squares_ = std::move(squares); }
   // Whether a vendor dates it, or is about to. Its speeds must then owe nothing to old probes.
   bool is_left_to_vendor(Square square) const;
@@ -147,12 +147,12 @@ class Places {
     std::optional<uint32_t> set_drivers;
     // The other regions with a place nearby.
     std::vector<RegionId> neighbours;
-    // Of the minutes to which no late fix can add any more.
+    // This covers the minutes to which no late fix can add any more.
     UsualDrivers settled;
     // With the earlier of the open minutes too, and their most overdue drivers. These two follow from the rest.
     UsualDrivers earlier;
     uint32_t earlier_overdue = 0;
-    // With all minutes.
+    // These two take all minutes into account.
     uint32_t usual = 0;
     uint32_t minutes = 0;
     std::optional<int64_t> time;
@@ -207,7 +207,7 @@ class Places {
   RegionId region_;
   // This region's name in a census.
   uint32_t counter_;
-  // Those with a road of the region, in order.
+  // These are the places that have a road of the region, in order.
   BySquare<Place> places_;
   BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;

@@ -49,7 +49,7 @@ constexpr uint8_t kJamEvidence = 255;
 
 // The speeds and the evidence have one entry for each of the region's segments, in order.
 struct Estimate {
-  // Never closed.
+  // No speed here is ever the one that means closed.
   std::vector<map::Speed> speeds;
   // How much driving stands behind each speed. With 0 the speed is a prior, and `restore` ignores it: so set the byte
   // to 0 where something else replaces the speed.
@@ -59,7 +59,7 @@ struct Estimate {
   // One for each segment. `restore` takes none too.
   std::vector<map::Wait> waits;
   std::vector<LastingPace> lasting;
-  // Of the segments in and around queues.
+  // These are the gates of the segments in and around queues.
   std::vector<SavedGate> gates;
   std::vector<EndedSpell> ended;
   // Who has been heard lately, and apart from that, in which squares anybody was.
@@ -69,7 +69,7 @@ struct Estimate {
   Places::Memory places;
   // What the week has yet to learn.
   std::vector<history::Lesson> lessons;
-  // In order of their segments. A jam that is not listed is taken to have lasted for a minute.
+  // The jams are in the order of their segments. A jam that is not listed is taken to have lasted for a minute.
   std::vector<SavedJam> jams;
   std::vector<DelayedCar> delayed;
   std::vector<FrozenSender> frozen;
@@ -85,14 +85,14 @@ struct FoundJam {
   int32_t heard = 0;
 };
 
-// Totals since construction.
+// The totals count from the object's construction.
 struct Counts {
   uint64_t fixes = 0;
   uint64_t matched = 0;
   uint64_t unmatched = 0;
   // Repeated, or overtaken by later fixes that show how the driver went.
   uint64_t stale = 0;
-  // Not a total: the drivers being followed now.
+  // Unlike the rest, this is not a total. It counts the drivers being followed now.
   uint64_t tracks = 0;
 };
 
@@ -110,7 +110,7 @@ class RegionTraffic {
     // If set, hears of each fix that is not stale, from inside `advance` and on its thread.
     std::function<void(const Match&)> on_match;
     UsualSettings usual;
-    // As in Threads.
+    // Threads explains this option.
     bool plain_threads = false;
     // Tries another estimator of jams. It is unset in nodes, as none has beaten the served one. Set it to score one.
     // See journal/jam-sums.md.
@@ -134,7 +134,7 @@ class RegionTraffic {
 
   // Continues from an estimate that was made then. Call it first. Fails if the sizes are not the region's.
   Result<> restore(const Estimate& estimate, Moment made);
-  // Call it before that.
+  // Call this before the `restore` above.
   void restore(const Places::Times& places, Moment made);
   // Call it after restoring an estimate that has a later seal's jams, without their drivers.
   void hold_jams(const Places::Times& sealed, Stamp sealed_at);
@@ -143,7 +143,7 @@ class RegionTraffic {
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
   // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
   void serialize(Serializer& serializer);
-  // As in Places. Call it after restoring or loading.
+  // Places::undate explains what this does. Call it after restoring or loading.
   void undate();
 
   // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received` is when the
@@ -165,10 +165,10 @@ class RegionTraffic {
   Estimate estimate_speeds_from(std::span<const FoundJam> found);
   // Adds the rest, which only `restore` needs. Call it before any more is added.
   void summarize(Estimate& estimate) const;
-  // Both in turn.
+  // Calls `estimate_speeds` and then `summarize`.
   Estimate estimate();
 
-  // As of the last `estimate`.
+  // Returns the places as the last `estimate` left them.
   const Places& places() const;
 
   Counts counts() const;

@@ -25,7 +25,7 @@ void for_each_bit(uint64_t bits, auto take) {
 template <typename T>
 class SparseArray {
  public:
-  // Of some indexes in one block: a bit for each that has an item, and those items.
+  // A run covers some indexes in one block. It has a bit for each index that has an item, and those items.
   struct Run {
     uint64_t present = 0;
     std::span<T> items;
@@ -107,7 +107,7 @@ class SparseArray {
     T* items = nullptr;
   };
 
-  // Counts in steps.
+  // A room counts its sizes in steps of kStep items.
   struct Room {
     T* take(size_t steps) {
       taken += steps;
@@ -128,7 +128,7 @@ class SparseArray {
     }
 
     std::vector<HugeVector<T>> chunks;
-    // By size.
+    // The index is the holes' size in steps.
     std::array<std::vector<T*>, kBlockItems / kStep + 1> holes;
     size_t taken = 0;
     size_t all = 0;

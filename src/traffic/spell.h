@@ -75,7 +75,7 @@ struct Spell {
   // The time spent and the distance gained, in sums that fade.
   float spent_s = 0;
   float gained_m = 0;
-  // As in a Hold.
+  // Hold explains these two values.
   float creeping = 0;
   float moved_up = 0;
   // How many drivers have got past it, and when the latest did and its tag. One who keeps coming back counts once.

@@ -20,7 +20,7 @@ class Threads {
 
   // Calls `work(first, end)` for parts that cover `count` items, all of which take about `total_ns`.
   void share(size_t count, size_t total_ns, const std::function<void(size_t first, size_t end)>& work);
-  // Calls each once.
+  // Calls each of the jobs once.
   void share(size_t total_ns, std::initializer_list<std::function<void()>> jobs);
 
  private:

@@ -17,7 +17,7 @@ constexpr size_t kMinutesInHour = 60;
 // An upload with no overdue fix covers less than this, with the leg before its first fix.
 constexpr uint32_t kLongestTimelyUpload = SquareCensus::kOverdueAfterS / 60 + 2;
 
-// Of two in the middle it is the greater, by which a place is sooner old.
+// If two values are in the middle it returns the greater, by which a place is sooner old.
 uint32_t median_of(auto values) {
   if (values.empty()) return 0;
   const auto middle = values.begin() + std::ssize(values) / 2;

@@ -49,7 +49,7 @@ struct UsualDrivers {
 
   uint32_t minutes_learned = 0;
   int64_t last_minute = 0;
-  // Those 60 minutes, oldest first.
+  // This holds those 60 minutes, with the oldest first.
   std::vector<uint32_t> hour;
   // Empty, or the mean of each half hour's minutes with drivers, by its number modulo the size.
   std::vector<uint32_t> week;

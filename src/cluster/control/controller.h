@@ -40,7 +40,7 @@ class Controller {
   const DirectoryOptions& options_;
   KnownNodes& roster_;
   uint64_t term_ = 0;
-  // Of that term.
+  // These drains belong to that term.
   Drains drains_;
   MapPlanner maps_;
   SickNodes sick_;

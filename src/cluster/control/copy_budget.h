@@ -19,7 +19,7 @@ bool is_worth_keeping(double busy_threads, double staging);
 
 struct StagingLoad {
   double map_segments = 0;
-  // Of all the query nodes together.
+  // These two are sums over all the query nodes.
   double held_segments = 0;
   double threads = 0;
 };

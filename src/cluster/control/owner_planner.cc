@@ -218,7 +218,7 @@ class Round {
     double starting = 0;
     double weight = 0;
     bool stalling = false;
-    // Of its oldest region.
+    // This is the age of its oldest region.
     Duration age{};
     bool benched = false;
   };

@@ -33,7 +33,7 @@ struct RoadMean {
 struct HourMean {
   // With the waits.
   float pace() const;
-  // Of driving, at free flow.
+  // Returns the minutes of driving, counted at free flow.
   float minutes() const;
 
   uint8_t pace_code = 0;

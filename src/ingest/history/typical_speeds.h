@@ -9,7 +9,7 @@
 
 namespace kestrel::ingest {
 
-// Borrows the map.
+// It borrows the map, which must outlive it.
 class TypicalSpeeds {
  public:
   // Throws a Failure that names a bad line.
@@ -26,7 +26,7 @@ class TypicalSpeeds {
   static constexpr size_t kSlotsInWeek = size_t{7} * history::kSlotsInDay;
   using Series = std::array<float, kSlotsInWeek>;
 
-  // Of the parts that rows name.
+  // The sums cover only the parts of the road that rows name.
   struct Road {
     float km = 0;
     Series hours{};
@@ -36,7 +36,7 @@ class TypicalSpeeds {
   history::Source source_;
   size_t rows_used_ = 0;
   size_t rows_skipped_ = 0;
-  // By DirectedRoad::index.
+  // The key is DirectedRoad::index.
   std::map<size_t, Road> roads_;
 };
 

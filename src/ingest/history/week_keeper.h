@@ -26,7 +26,7 @@ class WeekKeeper {
     std::set<Square> needs_no_loan;
     // The week, with any vendors' live speeds over it. Only if it has changed.
     std::optional<traffic::Expected> expected;
-    // As in SealReply.
+    // These two mean the same as in SealReply.
     uint64_t weeks_inherited = 0;
     std::string problem;
   };
@@ -45,7 +45,7 @@ class WeekKeeper {
   void supply(store::BlobHash hash, std::string blob);
   // No node has it. A week that names it goes on without it.
   void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
-  // As in VendorLayer::usable.
+  // VendorLayer::usable explains why new probes matter.
   void note_new_probes() { has_new_probes_ = true; }
 
   // It passes over the lessons that the last update had too.
@@ -104,15 +104,15 @@ class WeekKeeper {
   // The marks of the request's offers that it has found to be of no use.
   std::set<uint64_t> refused_;
   history::ChangeWatch watch_;
-  // Until a request's week knows them.
+  // Lessons are kept here until a request's week knows them.
   std::deque<history::Lesson> lessons_;
-  // Those of the last update's lessons.
+  // These are the sources of the last update's lessons.
   std::set<history::Source> given_;
   Result<snapshot::pb::Week> inherited_;
   // What that, and the last expectation, were made from.
   std::vector<uint64_t> inherited_from_;
   std::vector<uint64_t> expected_from_;
-  // Those in that expectation.
+  // These are the vendors in the last expectation.
   VendorLayer vendors_;
   bool has_new_probes_ = false;
 };

@@ -15,7 +15,7 @@ class WeekLoan {
   void add(RegionId lender, const snapshot::pb::Seal& seal);
 
   bool is_damaged() const { return is_damaged_; }
-  // As Week.loan. It is 0 if there is nothing to lend.
+  // Returns the value for Week.loan, which is 0 if there is nothing to lend.
   uint64_t mark() const;
   // Whether the borrower's week lacks it.
   bool is_due(const snapshot::pb::Week& borrower) const;

@@ -9,7 +9,7 @@ namespace kestrel::ingest {
 snapshot::pb::Week offer_of(WeekTable files, bool is_repeat, const snapshot::pb::Week& known, snapshot::Blobs& blobs);
 snapshot::pb::Week offer_to_reset(const snapshot::pb::Week& known);
 
-// As in Week.offers.
+// Returns the mark by which Week.offers lists the offer.
 uint64_t mark_of_offer(const snapshot::pb::Week& offer);
 bool has_taken(const snapshot::pb::Week& week, const snapshot::pb::Week& offer);
 

@@ -36,7 +36,7 @@ struct WeekTable {
 class WeekTables {
  public:
   enum class Depth : uint8_t { kSources, kSums };
-  // What the fit reads.
+  // This is what the fit reads.
   struct Weighed {
     history::Table sums;
     float weeks = 0;
@@ -62,7 +62,7 @@ class WeekTables {
   void add(WeekTable table);
   // Adds what is `lacking`.
   void top_up(WeekTable repeated);
-  // Replaces any earlier one.
+  // The loan replaces any earlier one.
   void set_loan(Weighed lent);
   // Ends all damage. What the broken tables' files taught is dropped.
   void reset();

@@ -25,7 +25,7 @@ class Intake {
 
   // Whether it knows and has the map to pack batches by. Any thread.
   bool has_map() const { return packing().has_value(); }
-  // Any thread.
+  // Any thread may call this.
   ProbeCounts counts() const;
   std::vector<std::string> ignored_labels() const;
   const CarLabels& labels() const { return cars_; }

@@ -14,7 +14,7 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr double kMaxSpeedMS = 150;
-// For a fix. Admission allows for that much.
+// This is the usual work for one fix. Admission allows for that much.
 constexpr float kUsualWorkS = 5e-6F;
 
 static_assert(to_ms(kMaxProbeAge) <= traffic::kPackedTimeRangeMs);
@@ -57,7 +57,7 @@ struct ProbeView {
   double accuracy = -1;
   uint16_t sequence = 0;
 
-  // For client/points.h.
+  // The templates of client/points.h call these methods.
   static bool has_heading() { return true; }
   double heading() const { return degrees; }
 };

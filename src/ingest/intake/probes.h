@@ -32,9 +32,9 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const D
 
 struct PackedBatch {
   store::Entry entry;
-  // Those with a part in the entry, ascending.
+  // These are the regions that have a part in the entry, in ascending order.
   std::vector<RegionId> regions;
-  // Without its receipt.
+  // The reply does not have its receipt yet.
   v1::PushProbesResponse reply;
   // For the parts that are much slower to match than usual.
   std::vector<ExtraWork> extra_work;

@@ -49,7 +49,7 @@ std::string label_to_name(std::string_view label);
 class IgnoredLabels {
  public:
   void note(const std::string& label, Instant now);
-  // Ascending.
+  // Returns the labels in ascending order.
   std::vector<std::string> list(Instant now) const;
 
  private:

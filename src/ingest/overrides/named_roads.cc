@@ -212,7 +212,7 @@ class Fitting {
   }
 
  private:
-  // Of an original segment.
+  // This is a part of an original segment.
   struct Part {
     SegmentId segment;
     float share = 0;

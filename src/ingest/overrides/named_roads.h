@@ -19,7 +19,7 @@ std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::s
 struct Fitted {
   // Names `speeds` by their hash.
   snapshot::pb::OverrideFit fit;
-  // See snapshot::encode_override.
+  // snapshot::encode_override gives the format of these bytes.
   std::string speeds;
 };
 

@@ -1,5 +1,5 @@
-// From the ways in which operators name roads to the map's segments. These calls read the whole map, so they take tens
-// of milliseconds on a large one.
+// This file finds the map's segments for the ways in which operators name roads. These calls read the whole map, so
+// they take tens of milliseconds on a large one.
 #pragma once
 
 #include <optional>
@@ -39,8 +39,8 @@ struct Stretch {
 
 inline bool skips_points(const Stretch& stretch) { return stretch.node_steps > 1; }
 
-// Those of the map that an override applies to. Unless it names them, a closure stops all, and nothing else concerns
-// bicycles.
+// Returns the map's profiles that an override applies to. Unless it names them, a closure stops all, and nothing else
+// concerns bicycles.
 std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about);
 // Likewise for the roads that it closes, as a speed file does by a 0.
 std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override& about);
@@ -74,11 +74,11 @@ class NodeFinder {
 
   const map::Map& map_;
   std::vector<Profile> profiles_;
-  // By node and profile. It has every place of the given nodes, and a few of others.
+  // The list is sorted by node and profile. It has every place of the given nodes, and a few of others.
   std::vector<Place> places_;
-  // By DirectedRoad::index.
+  // The index is DirectedRoad::index.
   std::vector<bool> drivable_;
-  // By road.
+  // This has one entry for each road.
   std::vector<bool> on_roundabout_;
   BoothCuts cuts_;
 };

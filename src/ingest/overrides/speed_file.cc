@@ -32,7 +32,7 @@ struct Rows {
   std::vector<Row> supposed;
 };
 
-// Of rows that overlap the lowest counts: the one with the fewest steps between its nodes, and then by those nodes.
+// Where rows overlap, the lowest rank counts: the row with the fewest steps between its nodes, and then by those nodes.
 using RowRank = std::tuple<uint32_t, int64_t, int64_t>;
 
 // What the rows say of one piece between two points of a road.

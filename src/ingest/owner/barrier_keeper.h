@@ -27,7 +27,7 @@ class BarrierKeeper {
   const std::string& blob() const { return blob_; }
   // Whether a timed rule closes a segment or has it walked, anywhere on the map.
   bool rules_set_speeds() const { return !in_force_.closed.empty() || !in_force_.walked.empty(); }
-  // `speeds` are the range's.
+  // `speeds` has one entry for each segment of the range.
   void apply_rules(IdRange<SegmentId> range, std::span<map::Speed> speeds) const;
 
  private:

@@ -4,7 +4,7 @@
 
 namespace kestrel::ingest {
 
-// In milliseconds of the cluster's time.
+// Returns when the item was received, in milliseconds of the cluster's time.
 int64_t received_ms(const store::RegionRead::Item& item);
 
 // A driver's batches are spread over all logs, and the matcher drops a fix that a later one has overtaken. A read that

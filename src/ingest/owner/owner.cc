@@ -16,7 +16,7 @@ namespace {
 // How long a seal waits for the owner to catch up. The first waits longer, for the replay.
 constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
-// From the end of that replay.
+// This counts from the end of that replay.
 constexpr Duration kFirstNewsWithin = 5s;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;

@@ -47,7 +47,7 @@ class Owner {
   const std::optional<Error>& broken_by() const { return broken_by_; }
   bool has_sealed() const { return has_sealed_; }
   const map::Map& map() const { return map_; }
-  // Null while it starts.
+  // This is null while the owner starts.
   const std::shared_ptr<Tracker>& tracker() const { return tracker_; }
   RegionId region() const { return region_; }
   bool has_been_complete() const { return complete_as_of_.has_value(); }
@@ -99,12 +99,13 @@ class Owner {
   Workshop& shop_;
   const map::Map map_;
   const RegionId region_;
-  // Never empty.
+  // This is never empty. It is optional only so that it can be replaced.
   std::optional<RegionReader> reader_;
   SliceSize slice_;
   std::optional<Instant> slice_began_;
   Duration last_slice_took_{};
-  // Of its own fixes. A burst in another region leaves its reads unfinished too, since they share the logs.
+  // Only a backlog of the region's own fixes counts. A burst in another region leaves its reads unfinished too, since
+  // they share the logs.
   bool has_backlog_ = false;
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;

@@ -22,7 +22,7 @@ class Owners {
          std::optional<uint64_t> max_memory = {});
 
   void add_to(cluster::pb::Report& report) const;
-  // On its own loop. Unlike a report, which is made now and then, it is never behind.
+  // Call this on its own loop. Unlike a report, which is made now and then, it is never behind.
   uint64_t fixes_read() const;
   // The owner's or the follower's, or null. Workers use it, so this is only for a simulation, which has no threads.
   std::shared_ptr<Tracker> tracker_of(const std::string& map, RegionId region) const;

@@ -37,11 +37,11 @@ class RegionReader {
   // Adds one read to the queue, or none if the store does not answer. Fails if probes since the checkpoint of `start`
   // have been trimmed, after which it is of no use. Only the first read may pass over some that `start` itself covers.
   net::Task<Result<>> read(bool urgent);
-  // Whether it did.
+  // Returns whether the first read passed over trimmed probes in that way.
   bool has_gap() const { return has_gap_; }
   // Whether there is more to read at once, and room for it.
   bool can_read_ahead() const;
-  // What `start` covers.
+  // Returns the batches that `start` covers.
   const store::Coverage& sealed() const { return sealed_; }
   bool has_reads() const { return !queue_.empty(); }
   // About that many fixes at most, from the start of the queue.

@@ -21,7 +21,7 @@ class Replay {
     // The blobs of its parcel, if it has one.
     std::vector<std::string> parcel;
     std::vector<store::RegionRead::Item> items;
-    // Keeps their bytes alive.
+    // This keeps the items' bytes alive.
     std::vector<store::Bytes> storage;
   };
 

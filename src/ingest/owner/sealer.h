@@ -20,7 +20,7 @@ namespace kestrel::ingest {
 // A seal, and the blobs that it names.
 struct Sealed {
   snapshot::pb::Seal seal;
-  // Without those that the previous seal names too.
+  // This leaves out the blobs that the previous seal names too.
   std::vector<std::string> new_blobs;
   std::optional<Instant> complete_as_of;
 };
@@ -36,7 +36,7 @@ class Sealer {
 
   // Does ahead what it can for its first seal.
   void prepare();
-  // `speeds` are that seal's.
+  // `speeds` must be those of the previous seal.
   void resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds);
   // The cluster's, for the seals that follow. It may be called from any thread.
   void set_level(FeatureLevel level) { level_ = level; }
@@ -65,7 +65,7 @@ class Sealer {
   const RegionId region_;
   std::atomic<FeatureLevel> level_ = kOwnFeatureLevel;
   std::mutex mutex_;
-  // With steady speeds.
+  // This draft has steady speeds.
   Draft last_;
   // Those of the previous seal, and of later ones that may yet be committed. Oldest first.
   std::deque<snapshot::SealedSpeeds> speeds_;

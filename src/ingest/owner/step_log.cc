@@ -8,7 +8,7 @@ namespace {
 
 // The store keeps the batches that they name for no longer.
 constexpr Duration kStepsKept = 45s;
-// From its last fetch.
+// This counts from the parcel's last fetch.
 constexpr Duration kParcelKept = 10s;
 constexpr Duration kStepLogTick = 1s;
 

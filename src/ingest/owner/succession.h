@@ -14,13 +14,13 @@ namespace kestrel::ingest {
 // else free flow. It does no I/O.
 struct Succession {
   struct Gap {
-    // Those of the last seal.
+    // These are the overrides of the last seal.
     std::vector<OverrideSpeeds> overrides;
   };
 
-  // Some may repeat.
+  // Returns the blobs that it needs. A hash may be listed more than once.
   std::vector<store::BlobHash> wanted() const;
-  // Also readies a new sealer. Either may take seconds.
+  // Makes the tracker, and also readies a new sealer. Either may take seconds.
   std::shared_ptr<Tracker> start(Sealer& sealer) const;
 
   snapshot::pb::SealRequest request;
@@ -31,7 +31,7 @@ struct Succession {
   traffic::UsualSettings usual;
   // Those of the wanted ones that are not lost.
   std::map<store::BlobHash, std::string> blobs;
-  // At the time of the checkpoint.
+  // This is what was expected at the time of the checkpoint.
   traffic::Expected expected;
   // Set if probes between the checkpoint and the last seal are gone. What they did to that seal's speeds is kept.
   std::optional<Gap> gap;

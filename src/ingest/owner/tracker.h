@@ -20,16 +20,17 @@ struct Draft {
   // In the estimate before, which may be another owner's.
   std::vector<uint32_t> jammed_before;
   traffic::Estimate estimate;
-  // Of a checkpoint with the cars' speeds in it, or some held back: the replaceable_part of the estimate before that.
+  // If a checkpoint has the cars' speeds in it, or some held back, this is the replaceable_part of the estimate before
+  // that.
   std::vector<uint8_t> unborrowed;
   // Empty, or for each segment.
   std::vector<traffic::Lent> lent;
-  // As `apart` in compose().
+  // compose() explains these squares, which it calls `apart`.
   std::set<Square> needs_no_loan;
-  // Its coverage and times, with no blobs yet.
+  // The seal has its coverage and times, but no blobs yet.
   snapshot::pb::Seal seal;
   std::optional<Instant> complete_as_of;
-  // As in a SealReply.
+  // This means the same as `news` in a SealReply.
   std::map<RegionId, std::string> news;
 
   // Whether the next owner is to start from this moment. If so it has the size of the whole state, and that state if
@@ -37,7 +38,7 @@ struct Draft {
   bool is_checkpoint = true;
   uint64_t state_bytes = 0;
   std::shared_ptr<const Serializer> state;
-  // Since the last checkpoint, if that had the state.
+  // These are the steps since the last checkpoint, if that had the state.
   std::optional<pb::Steps> steps;
 };
 
@@ -45,7 +46,7 @@ struct Draft {
 struct Keeping {
   // Whether an earlier checkpoint will do.
   bool may_put_off = false;
-  // As in a SealRequest. Without it the state is not even measured.
+  // This comes from the SealRequest. Without it the state is not even measured.
   std::optional<uint64_t> state_room;
 };
 
@@ -77,7 +78,7 @@ class Tracker {
   // Its dates stand even if a new run has begun, so the caller must have found that the time goes on as before.
   void set_timeline(const Timeline& timeline);
 
-  // As in RegionTraffic.
+  // RegionTraffic::expect gives the contract of this method.
   void expect(traffic::Expected expected);
   std::span<const history::Lesson> ended_lessons() const { return traffic_.ended_lessons(); }
 
@@ -86,7 +87,7 @@ class Tracker {
   // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was, apart from
   // what traffic/privacy.h keeps off the disk. If it fails, the tracker is of no use.
   Result<> load(Serializer state, const pb::Steps& steps);
-  // As in RegionTraffic.
+  // RegionTraffic explains how the jams of the last seal are held.
   void hold_jams(const snapshot::pb::Seal& last);
   void note_renaming(Stamp renamed) { traffic_.note_renaming(progress_.renamed = renamed); }
 
@@ -105,7 +106,7 @@ class Tracker {
   Result<> repeat(const Replay::Turn& turn);
   // Where its next read begins.
   const store::Coverage& taken() const { return progress_.taken; }
-  // The matcher's present.
+  // Returns the time that the matcher takes for the present.
   Stamp reached() const { return progress_.input.stamp; }
 
   // What a seal made now would cover.
@@ -151,7 +152,7 @@ class Tracker {
     std::deque<Milestone> milestones;
     uint64_t fixes_taken = 0;
     bool has_new_fixes = false;
-    // In the last estimate.
+    // These segments were jammed in the last estimate.
     std::vector<uint32_t> jammed;
   };
 
@@ -196,10 +197,10 @@ class Tracker {
 
   // The period in which the last checkpoint was made, unless the next is called for.
   std::optional<int64_t> checked_period_;
-  // As last measured, so many checkpoints ago.
+  // These are the state's size when it was last measured, and the number of checkpoints since then.
   uint64_t state_bytes_ = 0;
   int unmeasured_ = 0;
-  // Since the last checkpoint, if that had the state.
+  // These are the steps since the last checkpoint, if that had the state.
   std::optional<pb::Steps> steps_;
   // Since they were last taken, once a copy has been made.
   std::optional<std::vector<Recorded>> recorded_;

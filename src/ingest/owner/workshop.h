@@ -24,10 +24,10 @@ struct Workshop {
   store::StoreClient& store;
   Workers& workers;
   const cluster::ViewSource& views;
-  // For Seal::owner.
+  // This goes into Seal::owner.
   uint32_t node_hash = 0;
   traffic::UsualSettings usual;
-  // As in cluster::pb::Report.
+  // cluster::pb::Report explains this value.
   std::string state_format = state_format_for(usual);
   ReadLanes lanes{loop, store};
   Throughput throughput{workers.threads()};

@@ -20,7 +20,7 @@ constexpr double kSameSpeedRatio = 1.25;
 // A place of unknown age counts as older than any other.
 Stamp date_of(const Probes& probes) { return probes.place.undated ? Stamp{} : probes.heard; }
 
-// Of two that are in use in one square, an old jam dates it, and else the newer. It is as busy as the busier.
+// If two are in use in one square, an old jam dates it, and otherwise the newer does. It is as busy as the busier.
 Probes joined(const Probes& one, const Probes& other) {
   const auto rank = [](const Probes& of) {
     return std::pair{of.place.has_old_jam, to_ms(date_of(of)) * (of.place.has_old_jam ? -1 : 1)};

@@ -32,7 +32,7 @@ struct SharedRoads {
 
 struct Composed {
   TrafficOfRegion traffic;
-  // For each segment.
+  // This has one entry for each segment.
   std::vector<traffic::Lent> lent;
 };
 

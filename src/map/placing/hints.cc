@@ -29,7 +29,8 @@ using digits::kWord;
 using digits::Reader;
 using digits::Writer;
 
-// Of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has changed.
+// This is a version of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has
+// changed.
 constexpr uint32_t kFirstVersion = 4;
 
 enum Flag : uint8_t {

@@ -19,8 +19,8 @@ constexpr size_t kSealDigits = 7;
 constexpr uint32_t kShortTrailMask = (1U << 24) - 1;
 constexpr float kHeadingStep = 0.125F;
 
-// Of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is where it went,
-// before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
+// A hint consists of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is
+// where it went, before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
 std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap, Seal seal = nullptr);
 
 // Joins one point's hints for several profiles into one.

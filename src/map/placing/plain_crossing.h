@@ -30,7 +30,7 @@ class PlainCrossing {
 
   Coordinate place_;
   SegmentId own_opposite_;
-  // Of the originals among the ways out.
+  // This range covers the original segments among the ways out.
   IdRange<SegmentId> ways_out_;
   size_t likely_count_ = 0;
   std::array<Arm, kMostArms> likely_;

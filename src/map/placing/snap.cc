@@ -93,7 +93,7 @@ class Batch {
   }
 
  private:
-  // Of pins' indexes. Adding takes no branch, as no predictor can guess which pins belong.
+  // This is a list of pins' indexes. Adding takes no branch, as no predictor can guess which pins belong.
   class List {
    public:
     void add_if(bool belongs, size_t pin) {

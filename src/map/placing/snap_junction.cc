@@ -29,7 +29,7 @@ struct Arm {
   float right_m = 0;
   // From the pin to the straight line along which it meets the junction, if the pin has no heading.
   float distance_m = 0;
-  // Of driving on that line, with a length of 1.
+  // This unit vector gives the direction of driving on that line.
   Metres direction;
 };
 
@@ -37,7 +37,7 @@ struct Arm {
 struct Way {
   uint32_t word = 0;
   uint32_t opposite = 0;
-  // Of its segment's pieces.
+  // These say whether it is the first or the last of its segment's pieces.
   bool is_first = false;
   bool is_last = false;
   float agreement = 0;

@@ -29,8 +29,8 @@ struct SnapRule {
   // A place closer than this to an end of its road counts as that junction, and junctions that are joined by a road
   // shorter than this count as one.
   float junction_m = 0;
-  // Of placing as a whole. A snapshot's answers keep to the version that it was published under. Version 6 comes with
-  // feature level 3.
+  // This is the version of placing as a whole. A snapshot's answers keep to the version that it was published under.
+  // Version 6 comes with feature level 3.
   uint32_t version = 6;
 };
 

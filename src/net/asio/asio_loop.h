@@ -19,7 +19,7 @@ namespace kestrel::net {
 class ConnectionPool;
 class Wire;
 
-// The real Loop.
+// This is the Loop that runs on real sockets and the real clock.
 class AsioLoop final : public Loop {
  public:
   explicit AsioLoop(const Credentials& credentials);
@@ -37,7 +37,7 @@ class AsioLoop final : public Loop {
   std::optional<size_t> end_round() override { return rounds_.end_turn(now(), waiters_.needs_several_turns()); }
 
   Rounds& rounds() { return rounds_; }
-  // For these two see Rounds.
+  // Rounds explains the next two methods.
   void wait_for_turn(size_t last_read_bytes, Callback<void()> read_on) {
     waiters_.add(std::move(read_on), 1 + last_read_bytes / Rounds::kBytesOfAWaiter);
   }

@@ -14,7 +14,7 @@ class ConnectionMemory {
   bool is_stranger() const { return stranger_ != 0; }
   void join_strangers(Wire& wire, Instant now, bool has_place);
   void leave_strangers();
-  // May close the connection.
+  // This may close the connection.
   void hold_as_stranger(size_t bytes) { census_.strangers.hold(stranger_, bytes); }
   void note_closed();
 
@@ -40,7 +40,7 @@ class ConnectionMemory {
  private:
   Service& service_;
   Census& census_;
-  // Its number among the strangers, or else 0.
+  // This is the connection's number among the strangers, or 0 if it is not one.
   uint64_t stranger_ = 0;
   // What it held as a stranger when it was closed.
   size_t closed_bytes_ = 0;

@@ -29,7 +29,7 @@ class Http2Server final : public Protocol, private http2::Events {
   void go_away() override;
   void say_farewell() override;
 
-  // See Restraints::shut.
+  // Restraints::shut gives the contract of this method.
   Restraints::Reopen shut();
 
  private:
@@ -53,7 +53,7 @@ class Http2Server final : public Protocol, private http2::Events {
     bool has_response_header = false;
     bool has_answered_prod = false;
     http2::Outgoing response;
-    // Its parts of input_bytes_ and output_bytes_.
+    // These are the stream's shares of input_bytes_ and output_bytes_.
     size_t input_bytes = 0;
     size_t output_bytes = 0;
     Instant last_moved;
@@ -102,7 +102,7 @@ class Http2Server final : public Protocol, private http2::Events {
   Stream* opening_ = nullptr;
   std::string authority_;
   Instant last_request_began_;
-  // Of all headers so far, once they are decompressed.
+  // This counts the bytes of all headers so far, after decompression.
   size_t header_bytes_ = 0;
   // Read since the last whole frame. nghttp2 may be holding them, as part of a field.
   size_t unframed_bytes_ = 0;

@@ -25,7 +25,8 @@ class Protocol {
   // Sends something that a caller confirms only while it waits for this response, and that its program never notices.
   virtual void prod(const Ticket& ticket) = 0;
   virtual Presence presence(const Ticket& ticket) = 0;
-  // As Session::presence_of. Unlike presence(), it takes a caller to be waiting until there is a sign that it is not.
+  // Serves Session::presence_of. Unlike presence(), it takes a caller to be waiting until there is a sign that it is
+  // not.
   virtual Presence look_for_caller(uint64_t call, bool prods) = 0;
 
   // Whether the caller is sending a request, or may be about to.

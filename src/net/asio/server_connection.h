@@ -52,7 +52,7 @@ class ServerConnection final : public Wire {
 
   // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
   std::optional<Response> admit(const Request& request, Ticket& ticket, bool is_multiplexed);
-  // See ConnectionMemory.
+  // Charges the connection for input that it holds, under the rules of ConnectionMemory.
   Result<> hold_input(size_t bytes, Access access);
 
   // Each request ends in one of these. A dispatched one is charged anew, so hold_input() must no longer count it.
@@ -92,7 +92,7 @@ class ServerConnection final : public Wire {
   Service& service_;
   Census& census_;
   bool beyond_limit_;
-  // Its place in the order of accepting.
+  // This is the connection's place in the order in which connections were accepted.
   uint64_t arrival_;
   std::shared_ptr<Session> session_ = std::make_shared<Session>();
   // Null until the first bytes have come.

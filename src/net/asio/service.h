@@ -26,7 +26,7 @@ struct Service {
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
   SlowCallLog slow_calls;
-  // For each loop. See Overflow.
+  // Each loop keeps at most so many connections beyond the limit, as Overflow describes.
   size_t most_beyond_limit = 0;
   std::atomic<bool> leaving{false};
   std::atomic<bool> is_port_closed{false};
@@ -46,7 +46,7 @@ struct Census {
   std::atomic<size_t> connections{0};
   Door door;
   ByteBudget small_calls;
-  // Only for the loop's own thread.
+  // Only the loop's own thread may use the next three.
   Strangers strangers;
   std::set<ServerConnection*> started;
   Overflow overflow;

@@ -29,7 +29,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   size_t moved_bytes() const { return moved_; }
   // Starts to send what is in the outbox, without waiting for the end of the turn.
   void write_now();
-  // Calls on_closed(), once.
+  // Closes the connection. However often it is called, on_closed() is called only once.
   void close(std::string_view reason);
 
  protected:
@@ -46,7 +46,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   virtual bool may_grow_read_buffer(size_t /*bytes*/, bool /*is_needed*/) { return true; }
   // The peer will send no more.
   virtual void on_end_of_input() = 0;
-  // Before each write, for a protocol that queues its messages itself. It is asked again after a long write.
+  // This is called before each write, for a protocol that queues its messages itself. It is asked again after a long
+  // write.
   virtual void fill_outbox(std::string& /*out*/) {}
   // After each write, and when there was nothing to write.
   virtual void on_sent() {}

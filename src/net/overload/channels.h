@@ -51,12 +51,12 @@ class Channels {
   Instant last_found_mixing_ = Instant::min();
   int answers_ = 0;
   int refusals_answered_ = 0;
-  // It may have ended.
+  // The connection that this points to may have ended.
   const Restraints* last_opened_ = nullptr;
   int stale_trips_ = 0;
   // The first to be shut is first.
   std::deque<Restraints::Reopen> shut_;
-  // Since none was.
+  // This is the most connections that have been shut at once since the last time that none was.
   size_t most_shut_ = 0;
   Instant reviewed_;
   double openings_due_ = 0;

@@ -20,8 +20,8 @@ class Lobby {
  public:
   // By then a caller has sent its first bytes, which give its rank.
   static constexpr Duration kFirstLook = 20ms;
-  // For one whose first bytes say nothing, as under TLS. That is longer than a query's usual deadline, and shorter than
-  // a health check's.
+  // This bounds the wait of a caller whose first bytes say nothing, as under TLS. That is longer than a query's usual
+  // deadline, and shorter than a health check's.
   static constexpr Duration kLongestWait = 500ms;
   static constexpr Duration kLongestPlainWait = 5s;
   // Among fewer, a caller that has ended its side may still be waiting to read, as a shell script does.
@@ -51,9 +51,9 @@ class Lobby {
     // Whether a request is for some other route than a query's, such as a push or a health check.
     std::function<bool(std::string_view verb, std::string_view path)> is_exempt;
     std::function<bool(Rank)> has_room;
-    // Takes the socket over.
+    // The host takes over the socket that it is given.
     std::function<void(int)> let_in;
-    // Of the caller of a request, of which only the token is known.
+    // Gives the standing of a request's caller, who is known only by the request's token.
     std::function<Standing(const Request&)> standing_of = [](const Request&) { return Standing::kUsual; };
   };
 
@@ -66,7 +66,7 @@ class Lobby {
   // Lets in those that may wait no longer, and then the newest while there is room.
   void review(Instant now);
   void let_all_in();
-  // Fails if none waits.
+  // Returns false if no connection is waiting.
   bool close_oldest();
 
  private:
@@ -81,7 +81,7 @@ class Lobby {
 
   Sockets sockets_;
   Host host_;
-  // Before and after the first look, each with the oldest first.
+  // Connections wait in `unseen_` until the first look, and then in `lines_`. Each has the oldest first.
   std::deque<Waiting> unseen_;
   std::array<std::deque<Waiting>, 3> lines_;
 };

@@ -9,7 +9,8 @@ namespace kestrel::net {
 
 class Caller;
 
-// Of which kinds of query a loop has all the plain HTTP/1.1 callers that it can use. New ones wait in the Lobby.
+// This says for which kinds of query a loop has all the plain HTTP/1.1 callers that it can use. New ones wait in the
+// Lobby.
 enum class Crowding : uint8_t { kNone, kOfTrips, kOfAllQueries };
 
 // How one connection is held back. The classes in this folder decide, with no I/O, and the connection obeys.

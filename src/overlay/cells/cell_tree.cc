@@ -34,7 +34,7 @@ using Boundaries = std::array<std::vector<Link>, 2>;
 
 Link link_of(const map::Map& map, SegmentId id) { return {id, map.segment(id).tail, map.segment(id).head}; }
 
-// For a region's entries or exits.
+// The ids are a region's entries or exits.
 std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) {
   std::vector<Link> links;
   links.reserve(ids.size());
@@ -276,7 +276,7 @@ class TreeBuilder {
   std::vector<Unit> units_;
   std::vector<uint16_t> places_;
   size_t fork_count_ = 0;
-  // Of the unit that is being added.
+  // This counts the words of the unit that is being added.
   size_t words_ = 0;
 };
 

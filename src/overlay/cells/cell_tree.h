@@ -68,7 +68,7 @@ struct alignas(kCacheLine) Cell {
   // The top overlay's tree ends in regions, and a region's in leaves.
   enum Kind : uint8_t { kInner, kLeaf, kRegion };
 
-  // Of an inner cell. Cells lie in preorder.
+  // Only an inner cell has children. Cells lie in preorder, so the left child is the next cell.
   const Cell& child(Side side) const { return this[side == kLeft ? 1 : right_child]; }
   Side side_of(SegmentId id) const { return id < child_split ? kLeft : kRight; }
   uint32_t cut_size() const { return leaving[kLeft] + leaving[kRight]; }
@@ -87,7 +87,8 @@ struct alignas(kCacheLine) Cell {
            (side == kLeft ? 0 : cut(by, kLeft).size + passed_by_left[by]);
   }
 
-  // Of a leaf, whose vertices are its segments and then its entries. Each vertex's first fork has its number.
+  // This is only for a leaf, whose vertices are its segments and then its entries. Each vertex's first fork has its
+  // number.
   uint32_t vertices() const { return segments.size() + boundary[kEntries]; }
   std::span<const uint16_t> exit_vertices() const { return {places, boundary[kExits]}; }
   // The segments' forks, in an order that settles in few sweeps.
@@ -100,7 +101,7 @@ struct alignas(kCacheLine) Cell {
   uint32_t right_child = 0;
   SegmentId child_split;
   IdRange<SegmentId> segments;
-  // Of a leaf: where in a snapshot's words its weights start.
+  // For a leaf, this is where its weights start in a snapshot's words.
   uint32_t first_weight = 0;
   // None for a cell above the regions.
   RegionId region;
@@ -137,7 +138,7 @@ constexpr Run floor_group(uint32_t columns, uint32_t group) {
   return {first, columns * (group + 1) / kFloorGroups - first};
 }
 
-// Costs, row by row.
+// This is a matrix of costs, stored row by row.
 template <typename Word>
 struct Rows {
   Word* operator[](size_t row) const { return first + row * stride; }
@@ -154,7 +155,8 @@ struct BasicCellCosts {
   const Cell* operator->() const { return cell; }
   Word* matrices() const { return words + cell->first_word; }
 
-  // Of an inner cell. A row for each exit or entry, with the times from or to the part cut(by, side) of the cut.
+  // This is only for an inner cell. It has a row for each exit or entry, with the times from or to the part cut(by,
+  // side) of the cut.
   Rows<Word> with_boundary(Boundary by, Side side) const {
     const Run cut = cell->cut(by, side);
     const size_t before = by == kExits ? 0 : size_t{cell->cut_size()} * cell->boundary[kExits];
@@ -176,7 +178,7 @@ struct BasicCellCosts {
     return decltype(margins()){margins()[cell->boundary[kExits]] + before * kFloorGroups, cell->boundary[by]};
   }
 
-  // Of a leaf, with a row or a weight for each segment.
+  // The next three are only for a leaf, which has a row and a weight for each segment.
   Rows<Word> to_exits() const { return {matrices(), cell->boundary[kExits]}; }
   map::Weight weight(uint32_t vertex) const { return {weights()[vertex]}; }
   Word* weights() const { return words + cell->first_weight; }
@@ -213,7 +215,7 @@ struct Unit {
   uint32_t first_through = 0;
   uint32_t words = 0;
   uint32_t spare = 0;
-  // Of one with no units: a hash of what barriers do to it.
+  // If the unit has no units below it, this is a hash of what barriers do to it.
   uint64_t barriers = 0;
 };
 
@@ -222,12 +224,12 @@ struct UnitCosts {
   uint32_t* times_through() const { return words() + first_through; }
 
   Heap::Piece memory;
-  // As in its Unit.
+  // This is a copy of Unit::first_through.
   uint32_t first_through = 0;
   // Hashes of what it was made from, and of its entry-to-exit times.
   uint64_t source = 0;
   uint64_t through = 0;
-  // As in its Unit.
+  // This is a copy of Unit::barriers.
   uint64_t barriers = 0;
 };
 
@@ -242,7 +244,7 @@ struct CellTree {
   struct Leaf {
     uint32_t cell = 0;
     IdRange<JunctionId> junctions;
-    // In `leaf_entries`.
+    // This is an index into `leaf_entries`.
     uint32_t first_entry = 0;
   };
 
@@ -251,7 +253,8 @@ struct CellTree {
                                                    std::shared_ptr<const map::Barriers> barriers,
                                                    uint32_t leaf_segments);
   static std::shared_ptr<const CellTree> above_regions(const map::Map& map);
-  // Of the same region as `earlier`. The two share their heaps, and so their snapshots can share units.
+  // Makes a tree of the same region as `earlier`, with other barriers. The two share their heaps, and so their
+  // snapshots can share units.
   static std::shared_ptr<const CellTree> with_barriers(const map::Map& map,
                                                        const std::shared_ptr<const CellTree>& earlier,
                                                        std::shared_ptr<const map::Barriers> barriers);
@@ -259,7 +262,7 @@ struct CellTree {
   void hash_barriers();
   const Cell& root() const { return cells[0]; }
   bool is_top() const { return !root().region.valid() || root().kind == Cell::kRegion; }
-  // Of RegionCosts::Parts::own.
+  // These two give the size of the weights in RegionCosts::Parts::own, and that of the whole piece.
   size_t weight_words() const { return is_top() ? 0 : whole_lines(root().segments.size()); }
   size_t own_bytes() const { return weight_words() * sizeof(uint32_t) + cell_count * sizeof(Cell); }
 
@@ -269,13 +272,13 @@ struct CellTree {
   map::SharedArray<Fork> forks;
   size_t bytes = 0;
   std::vector<Unit> units;
-  // Of a snapshot that shares nothing.
+  // A snapshot takes so many bytes if it shares nothing with another.
   size_t snapshot_bytes = 0;
   std::shared_ptr<HeapSource> heaps;
   std::shared_ptr<const map::Barriers> barriers;
   // The tree with no barriers, which holds the places and forks that are as they were. Null if it is this one.
   std::shared_ptr<const CellTree> base;
-  // Only of such a tree.
+  // Only a tree with no barriers has these two.
   map::SharedArray<Leaf> leaves;
   map::SharedArray<SegmentId> leaf_entries;
 };

@@ -16,12 +16,12 @@ namespace kestrel::overlay {
 // threads.
 class Heap {
  public:
-  // As far as a signed count of words reaches.
+  // A heap can be only as large as a signed count of words can reach.
   static constexpr size_t kMostBytes = size_t{8} << 30;
 
   struct Full {};
   enum class Kind : uint8_t { kCosts, kLabels };
-  // In bytes.
+  // All of these amounts are in bytes.
   struct Use {
     uint64_t taken = 0;
     // Has been written, and is in no piece now.
@@ -77,7 +77,7 @@ class Heap {
   size_t taken_bytes_ = 0;
   // Nothing beyond this has been handed out.
   size_t end_ = 0;
-  // For each huge page.
+  // This has one count for each huge page.
   std::vector<uint8_t> idle_snapshots_;
 };
 

@@ -19,7 +19,7 @@ using Ways = std::array<Vector, Fork::kWays>;
 struct ForkLanes {
   Ways turn_ms;
   alignas(Vector) std::array<uint32_t, kLanes> first_to;
-  // Of those that are segments.
+  // This applies only to the vertices that are segments.
   Vector enter_ms;
 };
 

@@ -11,9 +11,9 @@ uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> target
 
 // A target to whose times something is added.
 struct LateTarget : map::Position {
-  // At most kNoPath.
+  // The added time must not exceed kNoPath.
   uint32_t later_ms = 0;
-  // For the caller.
+  // The caller may use the tag as it likes.
   uint32_t tag = 0;
 };
 uint32_t* times_to_targets(CellCosts leaf, std::span<const LateTarget> targets, Arena& arena);

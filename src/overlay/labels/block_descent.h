@@ -85,7 +85,7 @@ class BlockDescent {
     return parent.children[side] = arena_.make<Visit>(&parent.cell->child(side), step, &parent, side);
   }
 
-  // Of what hand_down() reads.
+  // Visits the ranges of memory that hand_down() reads.
   HWY_INLINE void for_each_range(const Visit& child, const auto& use_places, const auto& use_times) const {
     const CellCosts cell{child.parent->cell, words_};
     const Run cut = cell->cut(kExits, child.side);

@@ -14,7 +14,7 @@
 
 namespace kestrel::overlay {
 
-// Where a gate leads.
+// This says where a gate leads.
 struct Gate {
   static constexpr uint16_t kNoLeaf = UINT16_MAX;
 
@@ -46,7 +46,7 @@ using LeafLengths = BasicLeafLengths<const uint32_t>;
 // A view of the rest of one block's lengths.
 struct BlockLengths {
   Gate behind_entry(uint32_t place) const { return reinterpret_cast<const Gate*>(bytes)[place]; }
-  // To one of the block's exits.
+  // Points to the length from a gate to one of the block's exits.
   const uint8_t* from_gate(uint32_t gate, uint32_t exit) const {
     return bytes + shape.table + kLabelBytes * (size_t{gate} * shape.exits + exit);
   }

@@ -120,7 +120,7 @@ class BlockLister {
   const Cell& root_;
   const Unit* units_;
   BlockPlan& plan_;
-  // Of the block that is being added.
+  // This counts the bytes inside the block that is being added.
   size_t inside_bytes_ = 0;
 };
 

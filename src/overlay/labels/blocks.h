@@ -40,13 +40,13 @@ constexpr uint32_t kFirstBorderHub = 1;
 struct alignas(kCacheLine) Block {
   static constexpr int kMostDepth = 22;
 
-  // Counts of hubs.
+  // Both members are counts of hubs.
   struct Hubs {
     uint16_t leaving = 0;
     uint16_t entering = 0;
   };
 
-  // By kExits the out-labels, and by kEntries the in-labels.
+  // Counts the hubs of the out-labels for kExits, and those of the in-labels for kEntries.
   uint32_t hub_count(Boundary by) const { return hubs.leaving + (by == kExits ? 0 : hubs.entering); }
   size_t column_bytes(Boundary by) const { return kLabelBytes * boundary[by]; }
   uint32_t first_cut_hub() const { return above[0].leaving; }
@@ -96,7 +96,7 @@ struct SharedHubs {
     parting = from.above[depth + 1].leaving - common;
     first_parting_in = to.hubs.leaving + to.above[depth].entering;
   }
-  // Its number in the second block's in-labels.
+  // Returns the hub's number in the second block's in-labels.
   uint32_t in_label(uint32_t hub) const { return hub < common ? hub : hub - common + first_parting_in; }
 
   // First come those of cells that hold both blocks on one side, and then those of the cut that parts them.
@@ -109,14 +109,14 @@ struct SharedHubs {
 struct BlockLink {
   uint32_t block = SegmentId::kNone;
   uint16_t place = 0;
-  // Among the exits of the segment's own leaf.
+  // This is the segment's index among the exits of its own leaf.
   uint16_t leaf_exit = 0;
   SegmentId segment;
 };
 
 struct alignas(32) BlockLeaf {
   SegmentId first_segment;
-  // Of its matrix in the region's costs.
+  // This is where the leaf's matrix starts in the region's costs.
   int32_t first_word = 0;
   // Its *table*, in words from the start of the labels' heap: for each of its exits, a column of times to its block's.
   uint32_t table = 0;
@@ -131,11 +131,11 @@ struct alignas(32) BlockLeaf {
 
 // Where a leaf's lengths are. See block_lengths.h.
 struct LeafPart {
-  // From the start of the labels' heap.
+  // This counts words from the start of the labels' heap.
   uint32_t first_word = 0;
   // Where in the tree the leaf is.
   uint32_t cell = 0;
-  // Of its first exit.
+  // This is the gate of the leaf's first exit.
   uint32_t first_gate = 0;
   uint16_t entries = 0;
   uint16_t exits = 0;
@@ -180,14 +180,14 @@ struct Blocks {
   const BlockLeaf* leaves = nullptr;
   const LeafStarts* leaf_starts = nullptr;
   const BlockLink* links = nullptr;
-  // For each of the region's exits.
+  // This has a link for each of the region's exits.
   std::vector<BlockLink> exits;
   // For each leaf, if there are lengths.
   const LeafPart* leaf_parts = nullptr;
   LeafExits leaf_exits;
 };
 
-// Of one block's lengths. See block_lengths.h.
+// This gives the shape of one block's lengths, which block_lengths.h describes.
 struct LengthsShape {
   size_t bytes() const { return table + kLabelBytes * gates * exits; }
 
@@ -202,11 +202,11 @@ struct BlockPlan {
   BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_lengths);
 
   struct Inside {
-    // From the start of the block's inside.
+    // Returns where the lengths begin, counted from the start of the block's inside.
     size_t first_length() const { return Block::lines(bytes); }
     size_t bytes_with_lengths() const { return first_length() + lengths.bytes(); }
 
-    // Its own comes first.
+    // The block's own unit comes first.
     Run units;
     Run leaves;
     uint32_t bytes = 0;
@@ -217,7 +217,7 @@ struct BlockPlan {
   uint32_t block_segments;
   bool with_lengths;
   std::vector<Block> blocks;
-  // For each block.
+  // This has one entry for each block.
   std::vector<Inside> insides;
   std::vector<BlockLeaf> leaves;
   std::vector<Blocks::LeafStarts> leaf_starts;
@@ -228,11 +228,11 @@ struct BlockPlan {
   LeafExits leaf_exits;
   // False if an index has overflowed.
   bool fits = true;
-  // Of the arrays above, but for the leaves' parts, which count as lengths.
+  // This is the size of the arrays above, except for the leaves' parts, which count as lengths.
   size_t bytes = 0;
-  // For kept lines.
+  // The kept lines take so many bytes.
   size_t line_bytes = 0;
-  // Of all blocks' labels, if no two hubs shared a column.
+  // All blocks' labels would take so many bytes if no two hubs shared a column.
   size_t most_label_bytes = 0;
   // Whether it has them or not.
   size_t length_bytes = 0;

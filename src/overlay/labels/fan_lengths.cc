@@ -66,7 +66,7 @@ class LastBlock {
     entries_.push_back(place);
     return entries_.size() - 1;
   }
-  // After the entries. A source's time bounds that of its paths within the block.
+  // Call this after all entries have been added. A source's time bounds that of its paths within the block.
   void add_feet(std::span<const uint32_t> times) {
     times_ = times;
     for (const Foot& foot : fan_.descent.feet) {
@@ -116,7 +116,7 @@ class LastBlock {
   GateSearch search_;
   GateLengths paths_;
   std::span<const uint32_t> times_;
-  // Their places, and then their nodes.
+  // This holds the entries' places at first, and later their nodes.
   List<uint32_t, 32> entries_;
   uint32_t longest_ = 0;
 };
@@ -157,9 +157,9 @@ class StoredParts {
     prefetch(length);
     return length;
   }
-  // Of the target's block. Returns what length_from_entry() takes.
+  // Adds an entry of the target's block. Returns what length_from_entry() takes.
   uint32_t add_entry(uint32_t place) { return last_block_.add_entry(place); }
-  // After the entries.
+  // Call this after all entries have been added.
   void add_feet(std::span<const uint32_t> times) { last_block_.add_feet(times); }
   void expect_block(const Block& block) const { prefetch(&labels_.inside_of(block)); }
   void work_meanwhile() { last_block_.go_on(); }
@@ -232,7 +232,7 @@ class FanMeter {
     uint32_t key = 0;
     // The index of the trail from its hub, or its entry's node in the last block.
     uint32_t onwards = 0;
-    // Of its hops, and in the end of the whole way on.
+    // This is the length of its hops so far, and in the end that of the whole way on.
     uint64_t length_cm = 0;
   };
   struct Start {

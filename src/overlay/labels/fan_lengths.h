@@ -26,7 +26,7 @@ class FanLengths {
   LabelFan& fan_;
   WalkedParts walked_{fan_};
   std::vector<map::Position> positions_;
-  // For one block of the target.
+  // These two hold the results for one block of the target.
   std::vector<uint32_t> times_;
   std::vector<uint64_t> lengths_cm_;
 };

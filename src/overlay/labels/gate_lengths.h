@@ -97,7 +97,7 @@ class GateLengths {
   // Beside a node's index, in place of the time with which its gate was passed.
   static constexpr uint32_t kHasNode = 1U << 31;
 
-  // Through one leaf.
+  // A stride is one step through a leaf.
   struct Stride {
     uint32_t node = 0;
     const uint8_t* length = nullptr;
@@ -106,11 +106,11 @@ class GateLengths {
   struct Ways {
     // Those that are still to be measured.
     Run strides;
-    // Of the others.
+    // This is the length of the ways that have been measured.
     uint64_t length_cm = PathTree::kUnmeasured;
   };
   struct Node {
-    // As an entry.
+    // This is the slot that the node has as an entry.
     uint32_t slot = 0;
     Ways ways;
   };
@@ -168,12 +168,12 @@ class GateLengths {
             stays ? length_in_last_leaf(*visit.last, vertex) : PathTree::kUnmeasured};
   }
 
-  // From the tail of its segment.
+  // The length counts from the tail of the target's segment.
   uint64_t length_onto(const LateTarget& to) const {
     return uint64_t{to.tag} << kTagShift | map::part_cm(map_.segment(to.segment), to.offset);
   }
 
-  // Of the fastest paths that stay in a leaf of the targets.
+  // Returns the length of the fastest paths that stay in a leaf of the targets.
   [[gnu::noinline]] uint64_t length_in_last_leaf(GateRoom::LastLeaf& last, uint32_t vertex) {
     const CellCosts leaf = last.cell;
     const uint32_t* const times = last.times;

@@ -16,19 +16,19 @@ struct GateRoom {
   // The spare slots keep the arrays out of each other's sets of the cache.
   static constexpr uint32_t kSlots = kMostPanels * kWidth + 13 * kLineWords;
 
-  // One that holds targets.
+  // This is a leaf that holds targets.
   struct LastLeaf {
     CellCosts cell;
     std::span<const kernels::LateTarget> targets;
-    // From each vertex, within the leaf.
+    // These are the times from each vertex to the targets, by paths within the leaf.
     const uint32_t* times = nullptr;
-    // Likewise, for GateLengths.
+    // GateLengths keeps the lengths of those paths here.
     uint64_t* lengths_cm = nullptr;
   };
 
   struct Visit {
     LeafLengths lengths;
-    // Of the whole leaf.
+    // This is the first slot of the whole leaf.
     uint32_t first_slot = 0;
     uint32_t leaf = 0;
     LastLeaf* last = nullptr;
@@ -41,7 +41,7 @@ struct GateRoom {
     uint32_t first_slot = 0;
   };
 
-  // For a region with so many leaves.
+  // Empties the room, and readies it for a region with so many leaves.
   void clear(uint32_t leaves) {
     for (const Visit& visit : std::span{visits + 1, panels - 1}) panels_of_leaves[visit.leaf] = 0;
     if (panels_of_leaves.size() <= leaves) panels_of_leaves.resize(leaves + 1);

@@ -127,7 +127,7 @@ class GateSearch {
 
   // After gather(), every gate whose time within those leaves is below this has been passed with it.
   uint32_t inner_horizon() const { return is_full_ ? 0 : next_; }
-  // Likewise by any path.
+  // This is the same bound for times by any path, including those that leave the leaves.
   uint32_t horizon() const { return sooner(inner_horizon(), room_.from_exits[0]); }
   // Whether further waves may raise that.
   bool can_go_on() const { return !is_full_ && next_ < room_.from_exits[0]; }
@@ -172,7 +172,7 @@ class GateSearch {
     return is_below(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, size));
   }
 
-  // Without leaving the source's segment. It may exceed kNoPath.
+  // Returns the time to the target without leaving the source's segment. It may exceed kNoPath.
   static uint32_t time_along(CellCosts leaf, map::Position source, const LateTarget& target) {
     if (target.segment != source.segment || target.offset < source.offset) return kNoPath;
     const map::Weight weight = leaf.weight(leaf->segments.index_of(source.segment));

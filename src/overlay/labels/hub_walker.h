@@ -15,7 +15,7 @@ class HubWalker {
     if (by == kEntries) locate_hub();
     is_lost_ = !pick(end.times);
   }
-  // On from an exit of a block.
+  // Starts a walk that goes on from an exit of a block.
   HubWalker(const RegionLabels& labels, const Block& block, uint32_t exit, uint32_t hub, uint32_t time)
       : labels_(labels), by_(kExits), block_(&block), hub_(hub), left_(time), place_(exit) {
     prefetch(&labels.blocks().links_of(block, kExits)[exit]);
@@ -36,7 +36,7 @@ class HubWalker {
 
   const Block& block() const { return *block_; }
 
-  // Optional, before the next.
+  // Calling this before the next method is optional.
   void find_next_block() const {
     if (is_done()) return;
     const Blocks& blocks = labels_.blocks();
@@ -61,7 +61,8 @@ class HubWalker {
     prefetch(labels_.through(*block_, by_, place_), columns.height * sizeof(uint32_t));
     columns.prefetch(hub_);
   }
-  // Likewise. It spares a walker that is nearly alone the wait for the one link that it will take.
+  // Starts loading the block's links. It spares a walker that is nearly alone the wait for the one link that it will
+  // take.
   void load_links() const {
     if (!is_done())
       prefetch_exactly(labels_.blocks().links_of(*block_, by_), block_->boundary[by_] * sizeof(BlockLink));

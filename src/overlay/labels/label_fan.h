@@ -49,14 +49,14 @@ struct LabelFan {
     const Step* step = nullptr;
     const Visit* parent = nullptr;
     Side side = kLeft;
-    // From its exits to the target, within the block.
+    // These are the times from its exits to the target, within the block.
     const uint32_t* times = nullptr;
     std::array<Visit*, 2> children{};
-    // Among those that hold feet, from the top down.
+    // This links the visits that hold feet, from the top down.
     Visit* next = nullptr;
   };
 
-  // See block_descent.h.
+  // block_descent.h describes how a descent works.
   struct Descent {
     Visit* root = nullptr;
     std::span<const Foot> feet;
@@ -74,7 +74,7 @@ struct LabelFan {
   std::span<BlockEnd> targets;
   // What depends on the target is for the last of its blocks.
   std::span<Group> groups;
-  // Of the paths that stay in that block.
+  // This descent finds the paths that stay in that block.
   Descent descent;
   LineQueue lines;
   std::unique_ptr<GateRoom> gate_room = std::make_unique<GateRoom>();

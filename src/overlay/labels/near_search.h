@@ -20,7 +20,7 @@ class NearSearch {
   bool run(const Costs& costs, std::span<const End> sources, const End& target, std::span<uint32_t> times,
            std::span<uint64_t> lengths_cm);
 
-  // See Search::best_stop.
+  // Search::best_stop gives the contract of this method.
   std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
 
  private:

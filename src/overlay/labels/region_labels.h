@@ -44,7 +44,7 @@ struct LabelParts {
   // The arrays of `blocks`, then the kept lines, and last any leaves' parts.
   Heap::Piece own;
   Blocks blocks;
-  // For each block.
+  // These two have one entry for each block.
   std::vector<Heap::Piece> hubs;
   std::vector<std::shared_ptr<const Heap::Piece>> insides;
 };
@@ -58,7 +58,7 @@ class RegionLabels {
   const LabelParts& parts() const { return parts_; }
   const LabelLayout& layout() const { return *layout_; }
   const RegionCosts& costs() const { return *costs_; }
-  // Those of the region's costs.
+  // Returns the words of the region's costs.
   const uint32_t* words() const { return words_; }
   const uint8_t* heap() const { return bytes_; }
   CellCosts cell_of(const Block& block) const { return {block.cell, words_}; }

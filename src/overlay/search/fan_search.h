@@ -26,14 +26,14 @@ class FanSearch {
     // The one end's step in this cell, if it has one.
     const Step* step = nullptr;
     Visit* parent = nullptr;
-    // Of a kRegion cell, the left one is the root of its own tree.
+    // For a kRegion cell, the left child is the root of the region's own tree.
     std::array<Visit*, 2> children{};
     // Between the one end and the boundary that the many climb by.
     const uint32_t* times = nullptr;
     // In a large cell, only some places on that boundary are tried.
     uint32_t nearest = 0;
     std::span<const uint32_t> picked;
-    // For PathTree, in a leaf: each segment's node.
+    // In a leaf, PathTree keeps each segment's node here.
     uint32_t* nodes = nullptr;
   };
 
@@ -52,7 +52,7 @@ class FanSearch {
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
 
   Visit& root() { return root_; }
-  // After run(): the leaves that hold feet.
+  // Returns the leaves that hold feet. Call it only after run().
   std::span<Visit* const> leaves() const { return leaves_; }
   // These extend the descent into a child of an inner cell. The first starts loading what the second reads. For a
   // region the second gives the root of its own tree, or null if it is not held.

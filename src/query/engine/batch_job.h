@@ -37,7 +37,7 @@ class BatchJob {
   using ByRegion = std::map<RegionId, Indexes>;
   struct Share {
     ByRegion parts;
-    // Those of all its parts, ascending.
+    // This lists the calls of all its parts, in ascending order.
     Indexes calls;
     net::Future<Result<v1::BatchResponse>> reply;
   };

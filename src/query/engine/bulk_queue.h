@@ -25,12 +25,13 @@ class BulkQueue {
   // Gets the index of the loop that it runs on, or the reason why it is refused.
   using Work = Callback<void(Result<size_t>)>;
 
-  // For each thread. A line that moves quickly may be the longer one, as dispatch sends a tick's calls all at once.
+  // These limits count the waiting calls for each thread. A line that moves quickly may be the longer one, as dispatch
+  // sends a tick's calls all at once.
   static constexpr size_t kMostInSlowLine = 64;
   static constexpr size_t kMostInQuickLine = 512;
   static constexpr Duration kSlowAfter = 500ms;
 
-  // Not once calls come.
+  // All threads must be added before the first call comes.
   void add_thread(net::Loop& loop);
   // Calls `work` once. If the line is full, the last call of the caller with the most in it for its share is refused,
   // which need not be this one.
@@ -53,7 +54,7 @@ class BulkQueue {
 
   std::vector<net::Loop*> loops_;
   std::mutex mutex_;
-  // In no order.
+  // The waiting calls are kept in no particular order.
   std::vector<Waiting> line_;
   FairTime fair_time_;
   std::map<const net::Caller*, FairTime::Account> accounts_;

@@ -126,7 +126,7 @@ class CallLine {
   Duration work_since_refusal_{};
   Instant last_pushed_;
 
-  // Of a call, as measured lately.
+  // This is what one call has cost lately.
   Duration usual_cost_{};
   // How many calls it gets through, which also depends on what else the loop has to do.
   double served_per_second_ = 0;

@@ -46,7 +46,7 @@ class CallQueue {
   bool is_overloaded_for(const net::Caller& caller) const;
 
  private:
-  // See Loop::end_round.
+  // This describes one round of the loop, which Loop::end_round defines.
   struct Round {
     Duration reading{};
     size_t calls = 0;
@@ -74,7 +74,7 @@ class CallQueue {
     Instant last_matching_refusal;
     Instant last_arrival;
     bool is_active = false;
-    // As Caller::is_greedy, for this loop.
+    // This means what Caller::is_greedy does, but counts only this loop.
     bool is_greedy = false;
   };
 
@@ -120,7 +120,7 @@ class CallQueue {
   void send_if_due(Instant now);
 
   net::Loop& loop_;
-  // By the caller's number. Null for one that has not called.
+  // The caller's number is the index. An entry is null until its caller has called.
   std::vector<std::unique_ptr<Lines>> by_caller_;
   // All that have calls waiting, are not calm, or have lately had a call.
   std::vector<Lines*> active_;

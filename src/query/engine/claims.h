@@ -22,7 +22,7 @@ class Claims {
     Instant since;
   };
 
-  // One for each snapshot.
+  // Returns the snapshots that long calls hold, each of them once.
   std::vector<StagedPtr> of_long_calls();
   void renew(const Staged& staged);
 

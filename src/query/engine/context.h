@@ -56,7 +56,7 @@ struct Context : Terms {
   // When its last byte reached this machine, and when it was last admitted.
   Instant arrived;
   Instant admitted;
-  // Its connection and its number there. They are only for the thread that read it.
+  // These are the call's connection and its number there. Only the thread that read the call may use them.
   net::Session* session = nullptr;
   uint64_t call = 0;
   // Null unless it has moved to a thread for large calls. See Exchange::watch_caller.

@@ -19,7 +19,7 @@ struct Workload {
   enum class Kind : uint8_t { kMatrix, kPlace, kRoute, kNavigate, kMatch, kIsochrone, kBatch, kSmallCalls, kOther };
 
   Kind kind = Kind::kOther;
-  // On a usual map and machine.
+  // This is what the work would cost on a usual map and machine.
   Duration nominal_cost = 2ms;
   // Whether it is a batch of nothing but matching calls, or the decoding of one.
   bool is_matching = false;
@@ -35,7 +35,7 @@ Workload workload_of(const v1::BatchRequest& request);
 Workload workload_of(const pb::LabelRequest& request);
 Workload workload_of(const pb::BlockRequest& request);
 Workload workload_of(const auto& /*piece*/) { return {}; }
-// For reading a large body, or passing it on.
+// Estimates the work of reading a large body, or of passing it on.
 Workload workload_of_decoding(size_t bytes, bool is_matching);
 
 // Each lane has threads of its own, among which the kernel shares out the cores in slices of a millisecond or so. A
@@ -54,7 +54,7 @@ class CostMeter {
  public:
   Duration cost_of(const Workload& workload) const;
   BulkLane lane_of(const Workload& workload) const;
-  // See BulkQueue.
+  // BulkQueue explains how a large call gives way to others.
   Duration gives_way_for(const Workload& workload) const;
   // Takes the processor time that a whole call has had.
   void note(const Workload& workload, Duration cost);

@@ -18,8 +18,8 @@ class Engine {
   Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after,
          MetricKeeper* metrics = nullptr, Claims* claims = nullptr);
 
-  // For any query or a batch. The request has passed check_request, and lives as long as `done` does. Returns whether
-  // `done` has been called already.
+  // Answers any query or a batch. The request has passed check_request, and lives as long as `done` does. Returns
+  // whether `done` has been called already.
   template <typename In, typename Out>
   bool answer(const In& request, const Context& context, Done<Out> done);
   // For a part of another node's batch, under that node's snapshot. Fails with `aborted` as any piece does.
@@ -32,7 +32,7 @@ class Engine {
   JobTools tools() { return {search_, replier_, replicas_, scope_, metrics_}; }
 
  private:
-  // As Shelf::choose. A large call claims its snapshot too, since it may outlast it.
+  // Chooses the call's snapshot as Shelf::choose does. A large call claims its snapshot too, since it may outlast it.
   StagedPtr pin(const auto& request, SnapshotId floor, const Terms& terms) const;
   // `first` is an Attempt or a BatchJob that could not be answered at once.
   template <typename In, typename A>

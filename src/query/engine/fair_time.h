@@ -12,7 +12,7 @@ namespace kestrel::query {
 class FairTime {
  public:
   struct Account {
-    // In seconds for each unit of its share.
+    // This is the time that the caller has used, in seconds for each unit of its share.
     double used = 0;
   };
 

@@ -12,14 +12,14 @@ namespace kestrel::query {
 // How many threads' worth of work each region of the map being served brings, for the placement controller.
 class LoadMeter {
  public:
-  // From any thread. Work that belongs to no region is not counted.
+  // Any thread may call this. Work that belongs to no region is not counted.
   void add(RegionId region, Duration spent) {
     if (region.value < spent_ns_.size()) spent_ns_[region.value].fetch_add(spent.count(), std::memory_order_relaxed);
   }
 
   // From any thread, for a call that is passed on.
   void add_hop() { hops_.fetch_add(1, std::memory_order_relaxed); }
-  // As of the last sample.
+  // Returns the rate at which calls were passed on, as the last sample found it.
   double hops_per_second() const { return hops_per_second_; }
 
   // Each region's load over about the last second. Under another map than the last, it starts again. For one thread.

@@ -16,7 +16,7 @@ struct AreaTask {
 // The point, or the gates that lead to it.
 struct AreaEnd {
   Side side;
-  // For each, the time from there to the point.
+  // This has the time from each of them to the point.
   std::vector<uint32_t> head_starts_ms;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 using Way = match::Mark::Way;
 
-// In the order of Way.
+// The reasons are in the order of Way.
 constexpr std::array kGapReasons{"", "no_fixes", "off_road", "no_road", "same_place", "disputed"};
 
 double metres(uint64_t cm) { return static_cast<double>(cm) / 100; }

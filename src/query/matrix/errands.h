@@ -21,7 +21,7 @@ class Errands {
   void plan_legs(const overlay::Costs& costs, bool measures);
   // The sources that have a `via`, whose own rows are of no use.
   std::span<const uint32_t> sources() const { return span_of(sources_); }
-  // As for a Job. The first takes the times of the matrix's own search.
+  // These two work as a Job's do. The first takes the times that the matrix's own search has found.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
   net::Task<Result<>> solve(AcrossRegions& regions);
   void append_places(std::vector<Coordinate>& places) const;
@@ -45,14 +45,14 @@ class Errands {
   };
   struct Errand {
     int source = 0;
-    // By point.
+    // The stops are in the order of their points.
     Stops stops;
     MovedPoints moved;
     // For each point, from each stop of the one before it to each of its own. Empty if any is off the map.
     std::vector<PairTimes> legs;
     // The first of the further sources, which are the stops of the last point.
     size_t first_row = 0;
-    // For each stop.
+    // This has the best way that has been found to each stop, at the stop's index.
     ShortList<Way, 2> ways;
     // The last stop of the way to the first target that it reaches.
     std::optional<size_t> chosen;
@@ -65,7 +65,7 @@ class Errands {
   const Errand& errand_of(int source) const;
 
   const v1::MatrixRequest& request_;
-  // By source.
+  // The errands are sorted by source, so that errand_of() can use a binary search.
   std::vector<Errand> errands_;
   ShortList<uint32_t, 16> sources_;
 };

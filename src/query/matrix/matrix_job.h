@@ -22,7 +22,7 @@ class MatrixJob {
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
-  // Asked for or not.
+  // Counts the pairs whose distances were found, whether or not the call asked for them.
   size_t pairs_measured() const { return measures_ ? matrix_.times_ms.size() : 0; }
   // Its searches keep no paths, so these are the stale places that a path of that length could pass.
   std::span<const Coordinate> places_passed() const { return passed_; }

@@ -19,7 +19,7 @@ class PairTimes {
     if (has_pairs()) gated_ = GatedTrips::to(costs, targets, measures);
   }
 
-  // As for a Job. The first may leave out some sources, which ascend.
+  // These two work as a Job's do. The first may leave out the `needless` sources, which must ascend.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> needless = {});
   net::Task<Result<>> solve(AcrossRegions& regions);
   // In place of either, for one source and the stops of one point, of which only the best matters. The others get no

@@ -17,7 +17,7 @@ class MetricBlobs {
  public:
   using SpeedsPtr = std::shared_ptr<const snapshot::RegionSpeeds>;
 
-  // Borrows both.
+  // Borrows the shelf and the feed, which must outlive it.
   MetricBlobs(const Shelf& shelf, const snapshot::Feed& feed) : shelf_(shelf), feed_(feed) {}
 
   // Starts to fetch what the shelf's snapshots need, and to drop the rest.

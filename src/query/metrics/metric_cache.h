@@ -29,7 +29,7 @@ class MetricCache {
 
   // Null if there is none.
   StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
-  // Of all parts and views, also those that only calls still hold.
+  // Returns the bytes of all parts and views, including those that only calls still hold.
   uint64_t bytes_alive() const { return *bytes_alive_; }
   // The most that the cache may have in all, with a further part of that metric.
   uint64_t limit_for(const MetricId& metric) const;
@@ -54,8 +54,8 @@ class MetricCache {
   // Whether others may be dropped to renew a part before any call asks. If each that is seldom used could displace
   // another, they would all be made again and again.
   bool is_worth_room(const Key& key, Instant now) const;
-  // For a call that finds no room. Drops the parts for other snapshots that `wanted` has, and those that others have
-  // beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
+  // Makes room for a call that has found none. Drops the parts for other snapshots that `wanted` has, and those that
+  // others have beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
   bool drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now);
   // Drops what has long been idle, and what no snapshot on the shelf can use, nor one that is `ahead` of them.
   void tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead = nullptr);
@@ -83,7 +83,7 @@ class MetricCache {
 
   bool is_favoured(const MetricId& metric) const;
   uint64_t bytes_kept() const;
-  // Of a part without costs, which the next one replaces.
+  // Returns the bytes of the key's last part if that has no costs, since the next part replaces it, and otherwise 0.
   uint64_t bytes_to_inherit(const Key& key) const;
   // Returns whether the entry is worth keeping.
   bool trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now);
@@ -98,7 +98,7 @@ class MetricCache {
   const uint64_t most_bytes_;
   std::atomic<uint64_t> room_bytes_{UINT64_MAX};
   const std::set<MetricId> kept_;
-  // Of the newest seal, when it was last tidied.
+  // This is when the newest seal was made, as of the last time that the cache was tidied.
   int64_t unix_ms_ = 0;
   const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);
   std::map<Key, Entry> entries_;

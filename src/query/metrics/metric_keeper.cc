@@ -431,11 +431,11 @@ class MetricKeeper::Workshop {
     return lane.surveys;
   }
 
-  // On a lane's thread.
+  // This runs on a lane's thread.
   Result<std::unique_ptr<MetricPart>> customize_in(YieldingArena& arena, PartOrder order) const {
     try {
       return arena.execute([&] { return customize_part(std::move(order), blobs_); });
-    } catch (const Failure& failure) {  // Of barriers that pass the overlay's limits.
+    } catch (const Failure& failure) {  // The barriers exceed the overlay's limits.
       return error(failure.code(), "{}", failure.what());
     } catch (const std::exception& problem) {
       return error(Code::kUnavailable, "customizing the call's metric failed: {}", problem.what());
@@ -537,7 +537,7 @@ class MetricKeeper::Workshop {
   Instant ahead_since_;
   net::SharedFetches<Version, Result<MetricPartPtr>> under_way_;
   std::map<Version, Waiting> waiting_;
-  // At the last renewal.
+  // These metrics were in demand at the last renewal.
   std::set<MetricId> in_demand_;
   std::map<MetricId, std::string> problems_of_kept_;
   mutable std::mutex made_once_mutex_;

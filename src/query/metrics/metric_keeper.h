@@ -12,11 +12,11 @@
 namespace kestrel::query {
 
 struct MetricOptions {
-  // For calls to other nodes.
+  // The node presents these when it calls other nodes.
   net::Credentials credentials;
-  // Those that answer calls.
+  // This is the number of threads that answer calls.
   int threads = 1;
-  // As for MetricCache.
+  // These two limits are passed to MetricCache, which explains them.
   uint64_t budget_bytes = 0;
   uint64_t most_bytes = 0;
   // These are made for every held region and every snapshot, before any call asks. None has a slot.
@@ -42,7 +42,7 @@ class MetricKeeper {
   // many parts are waiting, and otherwise as a piece of a call does.
   void provide(StagedPtr live, const MetricId& metric, std::vector<RegionId> regions, Instant deadline,
                Callback<void(Result<StagedPtr>)> done);
-  // For another node, and likewise.
+  // Gives `done` the border that another node has asked for, in the way that provide() gives a view.
   void provide_border(const pb::BorderRequest& request, Instant deadline,
                       Callback<void(Result<pb::BorderResponse>)> done);
   // Call it when the shelf has changed. It makes what is in demand for the newest snapshot, and blocks meanwhile for up
@@ -52,12 +52,12 @@ class MetricKeeper {
   // Whether the kept metrics have been made once for a held region, or could not be.
   bool has_kept_metrics(Home region) const;
 
-  // See MetricCache::set_room.
+  // Passes the limit on to MetricCache::set_room.
   void set_room(uint64_t bytes);
   uint64_t bytes() const;
   // What the favoured metrics have taken beyond `budget_bytes`.
   uint64_t bytes_beyond_budget() const { return std::max(bytes(), budget_bytes_) - budget_bytes_; }
-  // For the answers that calls hold while they wait for a further slot.
+  // This budget bounds the answers that calls hold while they wait for a further slot.
   const net::ByteBudget& unfinished_answers() const { return unfinished_answers_; }
 
  private:

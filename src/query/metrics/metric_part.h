@@ -40,14 +40,14 @@ class Usage {
 struct MetricPart {
   void note_use(Instant now) const { usage->note(now); }
 
-  // See snapshot::metric_key.
+  // snapshot::metric_key computes this.
   uint64_t key = 0;
-  // Of a held region's slot: the keys of its speeds before any override, and after.
+  // For a time slot of a held region, these are the keys of its speeds before any override, and after.
   uint64_t basis_key = 0;
   uint64_t speeds_key = 0;
   std::shared_ptr<const map::Barriers> barriers;
   std::shared_ptr<const overlay::BorderCosts> border;
-  // Only of a held region.
+  // Only a region that this node holds has these.
   std::shared_ptr<const overlay::RegionCosts> costs;
   std::shared_ptr<const overlay::RegionLayout> layout;
   std::shared_ptr<const closures::PlanKeeper> plan;
@@ -80,15 +80,17 @@ struct PartOrder {
   std::shared_ptr<const closures::PlanKeeper> similar_plan;
   std::shared_ptr<closures::Surveys> surveys;
   snapshot::Groundwork groundwork;
-  // Of a slot that has been dropped. Fresh pages would take as long to clear as to fill.
+  // These costs belonged to a slot that has been dropped, and their memory may be reused. Fresh pages would take as
+  // long to clear as to fill.
   std::shared_ptr<const overlay::RegionCosts> to_overwrite;
 };
 
-// See MetricPart::basis_key.
+// Computes the value of MetricPart::basis_key.
 uint64_t basis_key_of(const Staged& live, const MetricId& metric, RegionId region);
 
-// For a held region. It works in the caller's TBB arena, and fails as `blobs` does. It gives null if far roads have not
-// come yet. Unless it gives a part, the order's surveys may be half done, and must not be used again.
+// Makes the part of a region that this node holds. It works in the caller's TBB arena, and fails as `blobs` does. It
+// gives null if far roads have not come yet. Unless it gives a part, the order's surveys may be half done, and must not
+// be used again.
 Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const MetricBlobs& blobs);
 // For any other, from what its replica has sent.
 Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,

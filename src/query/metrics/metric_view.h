@@ -17,7 +17,7 @@ class MetricView {
   // Only while it is ready.
   const Staged& staged() const { return *view_; }
 
-  // Returns is_ready().
+  // Asks for these regions to be exact, and returns is_ready().
   bool need(std::span<const RegionId> regions);
   // Asks for the following slot to be made in the background, for those regions. Only while it is ready.
   void note_end_is_near() const;

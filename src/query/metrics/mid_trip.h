@@ -62,7 +62,7 @@ class MidTrip<v1::MatrixRequest, v1::MatrixResponse> {
   void take_pairs(const v1::MatrixRequest& request, TimeSlot slot, v1::MatrixResponse reply);
 
   Result<v1::MatrixResponse> answer_;
-  // Of each pair's middle.
+  // For each pair, this has the time slot in which the middle of its trip falls.
   std::vector<TimeSlot> slots_;
 };
 

@@ -28,7 +28,7 @@ std::optional<size_t> BarriersAhead::start_of_way_out() const {
   return std::nullopt;
 }
 
-// Of a trail's places Route takes the likeliest, and Navigate the likeliest on the route, which may lie further on.
+// Route takes the likeliest of a trail's places. Navigate takes the likeliest on the route, which may lie further on.
 bool BarriersAhead::is_led_here() const {
   const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
   map::Snap start = map::snap(map_, pin);

@@ -18,14 +18,14 @@ struct Ground {
   bool is_bygone = false;
 };
 
-// Borrows the route's segments.
+// A course borrows the route's segments, which must outlive it.
 struct Course {
   // A reason to think that the driver is past a place. It is weighed once, with the call's last fix.
   struct Sign {
     // The driver is on this segment or a later one, and on this one at least at the offset.
     size_t index = 0;
     uint16_t offset = 0;
-    // Of any place before.
+    // This is added to the cost of any place that lies before that one.
     float cost = 0;
     // Whether a stop that has been made may lie somewhere on the segment.
     bool may_be_stop = false;

@@ -23,7 +23,7 @@ std::vector<map::Halt> halts_for(const map::Map& map, const map::MapBarriers& ba
 
 // Where one leg may end and the next start.
 struct Split {
-  // Of the next one's first segment.
+  // This is the index of the next leg's first segment.
   size_t index = 0;
   uint16_t arrival = 0;
   uint16_t departure = 0;
@@ -94,7 +94,7 @@ class Splitter {
   const map::Path route_;
   // For each segment, how many up to it no turn leads onto.
   std::vector<uint32_t> breaks_;
-  // Of the route's segments.
+  // This has the original segment for each of the route's segments.
   std::vector<SegmentId> originals_;
   std::vector<std::vector<Split>> by_stop_;
 };

@@ -19,7 +19,7 @@ class NavigateJob {
   // A route of one of the other `maps` is carried over to that of the costs.
   NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
               const map::Library* maps = nullptr);
-  // Borrows the snapshot.
+  // Borrows the snapshot, which must outlive the job.
   NavigateJob(const Staged& staged, const Request& request);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
@@ -65,7 +65,7 @@ class NavigateJob {
   std::unique_ptr<Request> hinted_;
   const Request& request_;
   const map::SnapRule& rule_;
-  // May be null.
+  // This is null if the job was given only costs, with no snapshot.
   const Staged* staged_ = nullptr;
   Trip trip_;
   // A tour's legs from its next stop on, which the trip's progress then lacks.
@@ -80,9 +80,9 @@ class NavigateJob {
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.
   std::optional<RouteJob> from_route_;
-  // Of Progress::segments_left().
+  // This has a weight for each of Progress::segments_left().
   std::vector<map::Weight> weights_;
-  // Of both routes.
+  // These are the regions that the driver's own route or the best route uses.
   std::vector<RegionId> regions_;
   std::vector<Coordinate> places_passed_;
 };

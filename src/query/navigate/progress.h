@@ -5,9 +5,9 @@
 
 namespace kestrel::query {
 
-// Borrows the route's segments.
+// This borrows the route's segments, which must outlive it.
 struct Progress {
-  // Of the remainder, and then of the later legs.
+  // Returns the segments of the remainder, followed by those of the later legs.
   std::span<const SegmentId> segments_left() const;
   // How many of `segments` lie before the remainder.
   size_t segments_driven() const { return remainder.segments.data() - segments.data(); }
@@ -18,7 +18,8 @@ struct Progress {
   std::span<const SegmentId> segments;
   // What is left of that leg, which is nothing if there is a problem.
   map::Path remainder;
-  // From each stop on. The first `dropped_stops` begin at stops that are ahead, though the call no longer lists them.
+  // Each of these legs starts at a stop. The first `dropped_stops` begin at stops that are ahead, though the call no
+  // longer lists them.
   std::vector<map::Path> later_legs;
   size_t dropped_stops = 0;
   // A tail of the remainder: what is left if the driver is at the last of several equally likely places.
@@ -33,7 +34,7 @@ struct Progress {
   bool is_on_way_out = false;
   // Whether the call's own token has said where the driver was.
   bool is_remembered = false;
-  // For the next call. It has no legs if the route does not lead to the destination.
+  // The driver's next call brings this token back. It has no legs if the route does not lead to the destination.
   pb::Token token;
 };
 

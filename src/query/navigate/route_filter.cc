@@ -20,8 +20,8 @@ constexpr double kMostWithinM = kFurthestFromRouteM / kFollowedReach;
 
 // All costs are negative log likelihoods. This is that of a fix at the edge of the route.
 constexpr double kAtEdge = 4;
-// Of a heading against the route: if the car's movement bears it out, if not or if only the movement gives one, and if
-// the car has hardly moved.
+// These are the costs of a heading against the route: if the car's movement bears it out, if not or if only the
+// movement gives one, and if the car has hardly moved.
 constexpr double kSureHeading = 8;
 constexpr double kUnsureHeading = 3;
 constexpr double kStandingHeading = 1.5;
@@ -30,14 +30,14 @@ constexpr double kSlowHeading = 0.6;
 constexpr double kLeastHeadingSpeed = 0.5;
 // A fix that costs less than this lies on the route and faces along it.
 constexpr double kFits = 3;
-// Of each fix off the route, of leaving it, and of coming back.
+// These are the costs of each fix off the route, of leaving it, and of coming back.
 constexpr double kOffRoute = 4.5;
 constexpr double kLeaving = 2;
 constexpr double kRejoining = 3;
 // A fix where no car could have got to is a stray, unless it fits the route so well that its time must be wrong.
 constexpr double kStray = 6;
 constexpr double kLeap = 5;
-// Of each fix from before the route, and of then joining it far from its start.
+// These are the costs of each fix from before the route, and of then joining it far from its start.
 constexpr double kEarly = 2;
 constexpr double kJoiningAnywhere = 3.5;
 // It is worse to take a driver for arrived too soon than too late.
@@ -208,7 +208,7 @@ Hypothesis RouteFilter::likeliest_way_to(const Step& step, const Sighting& seen,
 }
 
 bool RouteFilter::is_out_of_reach(const Step& step, const Hypothesis& from) const {
-  // In m/s², and in m/s.
+  // The first is in m/s², and the second in m/s.
   constexpr double kSpeedingUp = 2;
   constexpr double kTopSpeed = 70;
   const double elapsed_s = *step.elapsed_s + from.held_s;

@@ -38,7 +38,7 @@ class RouteFilter {
 
   // What is kept from one fix to the next.
   struct State {
-    // Likeliest first.
+    // The likeliest hypothesis comes first.
     std::vector<Hypothesis> on_route;
     // That the driver has left the route, at this place.
     std::optional<Hypothesis> off_route;
@@ -97,7 +97,7 @@ class RouteFilter {
   // The cost of all fixes so far being from before the route, and the first and last spots where it may then begin.
   std::optional<double> early_cost_;
   std::vector<std::pair<Spot, Spot>> entries_;
-  // Of the last fix.
+  // These are the places on the route that lie near the last fix.
   std::vector<Sighting> sightings_;
   std::vector<Hypothesis> found_;
   double within_m_ = kOnRouteWithinM;

@@ -79,7 +79,7 @@ void RouteLine::add_roads_beyond_end() {
   const Stretch& last = stretches_.back();
   const SegmentId end = map_.original_of(last.segment);
   add_pieces(end, last.to, map::Position::kEnd, size() - 1, 0);
-  // By the way to their heads.
+  // The open segments are sorted by the distance to their heads.
   std::set<std::pair<double, SegmentId>> open{{(map::Position::kEnd - last.to) * last.metres_an_offset, end}};
   std::set<SegmentId> seen{end};
   while (!open.empty() && open.begin()->first <= kBeyondEndM) {

@@ -11,13 +11,13 @@ namespace kestrel::query {
 
 // A place on the line.
 struct Spot {
-  // Among the segments of all the legs.
+  // The index counts through the segments of all the legs.
   size_t index = 0;
   uint16_t offset = 0;
   // From the line's start, and the time that this takes at free flow. Both go on counting on the roads beyond its end.
   double along_m = 0;
   double along_s = 0;
-  // In the line's plane.
+  // This is the place in the line's plane.
   Metres at;
 };
 
@@ -46,7 +46,7 @@ class RouteLine {
   Spot spot_at(size_t index, uint16_t offset) const;
   double along_m(size_t index, uint16_t offset) const { return spot_of(index, offset, {}).along_m; }
   double speed_m_s(size_t index) const { return stretches_[index].speed_m_s; }
-  // In place of what `found` had.
+  // Replaces the contents of `found` with the places on the line that lie within the radius of the fix.
   void find_near(const match::Fix& fix, double radius_m, std::vector<Sighting>& found) const;
 
  private:
@@ -63,11 +63,11 @@ class RouteLine {
   // A straight part of a stretch, or of a road beyond the end.
   struct Piece {
     Metres start;
-    // A unit vector.
+    // This unit vector gives the piece's direction.
     Metres way;
     double length_m = 0;
     size_t index = 0;
-    // At its two ends.
+    // These are the segment's offsets at the piece's two ends.
     double from = 0;
     double to = 0;
     // How far its start lies beyond the line's end, or negative if it is on the line.
@@ -85,7 +85,7 @@ class RouteLine {
   Metres least_;
   Metres most_;
   std::vector<Stretch> stretches_;
-  // Only those in the box.
+  // Only the pieces in the box are kept.
   std::vector<Piece> pieces_;
 };
 

@@ -23,7 +23,7 @@ class AcrossRegions {
   net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
   // The same route's line, for which no far roads are read.
   net::Task<Result<std::optional<overlay::RouteLine>>> line(const Side& source, const Side& target);
-  // One for each segment.
+  // Returns one weight for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
 
   // Those that a search has come to, and that are not exact under the metric. Its outcome is then void.
@@ -31,7 +31,7 @@ class AcrossRegions {
   // Both ends have one part. Replicas of 0.8.0 find none.
   net::Task<Result<std::vector<overlay::Plateau>>> plateaus(const Side& source, const Side& target,
                                                             std::span<const overlay::Detours> searches);
-  // With every region that it reaches drawn.
+  // Returns the area once every region that it reaches has been drawn.
   net::Task<Result<Area>> area(AreaTask task, std::span<const AreaEnd> ends);
 
  private:

@@ -17,7 +17,7 @@ constexpr net::Method<pb::WeighRequest, pb::WeighResponse> kWeigh{"/kestrel.quer
 constexpr net::Method<pb::BorderRequest, pb::BorderResponse> kBorder{"/kestrel.query.pb.Region/Border"};
 constexpr net::Method<pb::PlateauRequest, pb::PlateauResponse> kPlateaus{"/kestrel.query.pb.Region/Plateaus"};
 constexpr net::Method<pb::DrawRequest, pb::DrawResponse> kDraw{"/kestrel.query.pb.Region/Draw"};
-// See Engine::answer_share.
+// Engine::answer_share serves this method.
 constexpr net::Method<pb::ShareRequest, v1::BatchResponse> kShare{"/kestrel.query.pb.Region/Share"};
 // Ingest nodes pass these on round a cut.
 inline constexpr std::array kPiecePaths{kLabel.path,  kBlock.path,    kLeg.path,  kFill.path, kWeigh.path,

@@ -31,12 +31,12 @@ class RoadsNeeded {
   static bool ask(const map::Map& map, const std::vector<SegmentId>& segments);
   // For carrying the request's route over from the map that it is of.
   static bool ask_to_carry(const map::Map& old, const map::Map& map, const v1::NavigateRequest& request);
-  // Only for their lengths and points.
+  // Asks only for the segments' lengths and points.
   static bool ask_for_lines(const map::Map& map, std::span<const SegmentId> segments);
 
   // Calls `ask` until it returns true. Fails with `unavailable` at the deadline.
   static net::Task<Result<>> wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask);
-  // Borrows its arguments.
+  // Borrows its arguments, which must outlive the task.
   template <typename Message>
   static net::Task<Result<>> wait(const net::Scope& scope, Instant deadline, const map::Map& map,
                                   const Message& message) {

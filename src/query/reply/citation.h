@@ -14,7 +14,7 @@ namespace kestrel::query {
 struct Grounds {
   // Those that it used, each of which must be complete. None stands for all of its profile.
   std::span<const RegionId> regions;
-  // Its points, on their roads. With none, each region's newest place counts.
+  // These are the answer's points, placed on their roads. If there are none, each region's newest place counts.
   std::span<const Coordinate> points;
   // A point in each place that its route passes, or may have gone round.
   std::span<const Coordinate> passed;

@@ -16,13 +16,13 @@ class Alternatives {
   Alternatives(const map::Map& map, const Side& source, const Side& target, const overlay::Route& fastest,
                uint64_t tail_cm, uint32_t wanted);
 
-  // As for a Job, but only one of them, once.
+  // These two work as a Job's do, but only one of them may be called, and only once.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
 
   // Those that solve_here() has looked at.
   std::span<const RegionId> regions() const { return regions_; }
-  // The fastest first.
+  // Hands over the alternatives that were found, with the fastest first.
   std::vector<overlay::Route> take();
 
  private:
@@ -62,14 +62,14 @@ class Alternatives {
   const uint32_t wanted_;
   const uint32_t limit_ms_;
   const uint32_t straight_ms_;
-  // The best last.
+  // The most promising plateau comes last.
   std::vector<overlay::Plateau> untried_;
   int tries_ = 0;
   overlay::Plateau plateau_;
   overlay::Route candidate_;
   std::vector<overlay::Route> found_;
   std::vector<RegionId> regions_;
-  // Of the fastest, and of those found.
+  // These are the roads of the fastest route, and of each alternative found so far.
   std::vector<Roads> taken_;
 };
 

@@ -45,7 +45,7 @@ class RouteJob {
   Result<Response> reply();
   std::span<const Coordinate> places_passed() const { return passed_; }
   std::span<const RegionId> regions_used() const { return span_of(regions_); }
-  // For each leg of its reply, as in query/reply/places_in_reach.h.
+  // Appends the stale places in reach of each leg of its reply, as query/reply/places_in_reach.h describes.
   void append_stale_in_reach(const snapshot::PlaceIndex& places, const Response& reply,
                              std::vector<Coordinate>& out) const {
     const auto place_of = [this](int point) {
@@ -64,15 +64,15 @@ class RouteJob {
 
  private:
   struct Leg {
-    // Indexes of stops.
+    // These two are indexes into `stops_`.
     size_t from = 0;
     size_t to = 0;
     Side source;
     Side target;
-    // On the map's own segments. Those from `first_copy` on stand for their arrival copies.
+    // The route lists the map's own segments. Those from `first_copy` on stand for their arrival copies.
     std::optional<overlay::Route> route;
     size_t first_copy = SIZE_MAX;
-    // Of the route's segments, if their times are asked for.
+    // This has a weight for each of the route's segments, if the call asks for their times.
     std::vector<map::Weight> weights;
     // If it has copies, the time up to them.
     uint32_t to_gate_ms = 0;
@@ -109,9 +109,10 @@ class RouteJob {
   MovedPoints moved_;
   // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.
   std::optional<map::Snap> cut_off_end_;
-  // By point.
+  // The stops are in the order of their points.
   Stops stops_;
-  // From each stop to each of the next point's, by point. Empty if a point is off the map.
+  // A leg leads from each stop to each stop of the next point, in the order of the points. There are none if a point is
+  // off the map.
   ShortList<Leg, 1> legs_;
   std::vector<Leg> alternatives_;
   // In place of the only leg's route, if the reply needs no segments.

@@ -19,9 +19,9 @@ struct Stop {
   map::Snap snap;
   map::Snap departure;
   std::optional<map::Pass> pass;
-  // See closures::shut_in_waypoint.
+  // closures::shut_in_waypoint explains when a stop is shut in.
   bool is_shut_in = false;
-  // See map::Halt.
+  // map::Halt explains these positions.
   std::vector<map::Position> only_arrivals;
 };
 using Stops = ShortList<Stop, 2>;

@@ -97,7 +97,8 @@ class LabelKeeper {
     bool are_lengths_in_demand = false;
     // Null unless it is labelled.
     std::shared_ptr<const overlay::LabelLayout> layout;
-    // Of its labels and their layout, once that has been made. Before the first labels it is an upper bound.
+    // This is the size of its labels and their layout, once that has been made. Before the first labels it is an upper
+    // bound.
     std::optional<uint64_t> bytes;
     // What lengths add to that.
     uint64_t length_bytes = 0;

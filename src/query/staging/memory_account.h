@@ -6,15 +6,16 @@
 
 namespace kestrel::query {
 
-// In bytes.
+// This is an account of a node's memory. All amounts are in bytes.
 struct MemoryAccount {
   bool is_over() const { return own + pages > limit; }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
   uint64_t rest() const { return own - std::min(own, costs + labels + idle); }
 
-  // For the next two together.
+  // The limit applies to the sum of `pages` and `own`.
   uint64_t limit = 0;
-  // Of the maps: what the node's regions need. The kernel can evict those, but calls then wait for the disk.
+  // These are the pages of the maps that the node's regions need. The kernel can evict those, but calls then wait for
+  // the disk.
   uint64_t pages = 0;
   // All that the kernel cannot evict. The next three are parts of it.
   uint64_t own = 0;

@@ -12,7 +12,7 @@ class RecentPeak {
   explicit RecentPeak(Duration held_for) : held_for_(held_for) {}
 
   uint64_t value() const { return peaks_.empty() ? 0 : peaks_.front().value; }
-  // Returns value().
+  // Records a value, and returns the peak that then holds.
   uint64_t note(uint64_t value, Instant now) {
     std::erase_if(peaks_, [&](const Peak& peak) { return peak.value <= value || now - peak.at > held_for_; });
     peaks_.push_back({now, value});

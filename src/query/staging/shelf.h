@@ -50,7 +50,7 @@ struct Staged {
   const snapshot::PlaceIndex& places_for(Profile profile) const {
     return snapshot->dating(metric.slot.has_value()).places_for(profile);
   }
-  // Those that it holds, ascending.
+  // Returns the regions that it holds, in ascending order.
   std::vector<RegionId> regions() const;
 
   snapshot::SnapshotPtr snapshot;
@@ -84,7 +84,7 @@ class Shelf {
   void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
   void claim(SnapshotId id, Instant until);
   bool is_claimed(SnapshotId id, Instant now) const;
-  // Of every snapshot. Their memory is freed once no call uses them.
+  // Drops the labels of every snapshot. Their memory is freed once no call uses them.
   void drop_labels();
   void set_in_service(SnapshotId id) { in_service_ = id; }
 
@@ -94,8 +94,8 @@ class Shelf {
   bool is_at_home(const Terms& terms) const;
   // Whether the region's calls can be answered, now and after the next switch.
   bool is_ready_for(Home region) const;
-  // Of the held regions whose barriers change from the snapshot in service up to `next`, once for each change. The
-  // older snapshots keep their own layouts and costs while `next` is staged.
+  // Counts the segments of the held regions whose barriers change from the snapshot in service up to `next`, once for
+  // each change. The older snapshots keep their own layouts and costs while `next` is staged.
   uint64_t segments_laid_out_twice(const snapshot::Snapshot& next) const;
   // Whether it lacks the snapshot in service.
   bool is_behind() const;
@@ -108,7 +108,7 @@ class Shelf {
   const uint64_t max_segments_;
   mutable std::mutex mutex_;
   std::map<SnapshotId, Instant> claimed_until_;
-  // Ascending.
+  // The snapshots are in ascending order.
   std::vector<StagedPtr> staged_;
   std::atomic<SnapshotId> in_service_{0};
   std::atomic<bool> is_short_of_memory_{false};

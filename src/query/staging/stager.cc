@@ -157,7 +157,7 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
     const Result<> done = (is_in_haste() ? all : few).execute([&]() -> Result<> {
       try {
         return (this->*step)(std::move(holdings));
-      } catch (const Failure& failure) {  // Of a map that passes the overlay's limits. The served one may be sound.
+      } catch (const Failure& failure) {  // A map exceeds the overlay's limits. The served one may be sound.
         return error(failure.code(), "{}", failure.what());
       }
     });

@@ -53,7 +53,7 @@ class Stager {
   void add_first_labels(Staged& staged);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
-  // Also sets the region's speeds in `next`.
+  // Besides returning the region's costs, this sets its speeds in `next`.
   Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, Staged& next, RegionId region,
                                                                    const Staged* last);
 

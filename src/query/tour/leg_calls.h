@@ -18,7 +18,7 @@ struct LegCall {
 
 // The fastest way between the route's two points, for a vehicle that may have come to the first by an earlier leg.
 struct FastestLeg : LegCall {
-  // Where that leg ended.
+  // This is where that earlier leg ended.
   std::optional<map::Position> arrived;
 };
 RouteJob job_for(const Staged& staged, const FastestLeg& call);

@@ -195,7 +195,7 @@ class Itinerary {
   const int64_t start_ms_;
 };
 
-// That of Navigate's `best`.
+// Makes the route request whose answer is Navigate's `best`.
 v1::RouteRequest route_from_position(const v1::NavigateRequest& request) {
   v1::RouteRequest route;
   *route.add_points() = request.position();

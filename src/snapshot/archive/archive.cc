@@ -71,7 +71,7 @@ Conditions free_flow(const map::Map& map) {
   return conditions;
 }
 
-// Of speeds or waits, which are a byte each.
+// The values are speeds or waits, which take a byte each.
 std::string_view bytes_of(const auto& values) { return {reinterpret_cast<const char*>(values.data()), values.size()}; }
 
 std::string changes_between(std::string_view before, std::string_view after) {
@@ -91,7 +91,7 @@ std::string blob_of(const std::shared_ptr<const map::Barriers>& barriers) {
   return barriers ? encode_barriers(*barriers) : "";
 }
 
-// Of the values and not of their blobs, which another version of zstd may write differently.
+// The hash covers the values and not their blobs, which another version of zstd may write differently.
 uint64_t rules_hash_of(const Conditions& conditions) {
   std::vector<uint64_t> hashes{hash64(bytes_of(conditions.waits))};
   const auto add = [&hashes](const auto& list) {

@@ -15,7 +15,7 @@ constexpr net::Method<pb::Empty, pb::Backup> kTakeBackup{"/kestrel.snapshot.pb.B
 constexpr net::Method<pb::RestoreRequest, pb::RestoreReply> kRestore{"/kestrel.snapshot.pb.Backups/Restore",
                                                                      net::Access::kAdmin, net::Lane::kBulk};
 
-// Without its blobs.
+// The result names its blobs, but does not contain them.
 pb::Backup backup_of(const pb::Manifest& manifest);
 std::set<uint64_t> blobs_named_by(const pb::Backup& backup);
 
@@ -26,7 +26,7 @@ class BackupHead {
 
   void add(std::string_view rest);
   uint64_t hash() const;
-  // Their length is fixed.
+  // The result always has the same length.
   std::string bytes() const;
 
  private:
@@ -51,7 +51,7 @@ class BackupReader {
   std::vector<std::string> read(std::string_view part);
   uint64_t bytes_read() const { return bytes_read_; }
   uint64_t hash() const { return expected_.hash(); }
-  // Without its blobs.
+  // The result does not contain the blobs, which read() has given out.
   Result<pb::Backup> finish() const;
 
  private:

@@ -36,7 +36,7 @@ std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
   return latest;
 }
 
-// Of one that has left the table. The change that took its name is kept for some minutes.
+// The entry is an override that has left the table. The change that took its name is kept for some minutes.
 int64_t end_of_lingering(const pb::Override& entry, const pb::OverrideTable& table) {
   const pb::Override* const next = find_override(table, entry.about().name());
   if (next == nullptr) return entry.about().set_unix_ms();

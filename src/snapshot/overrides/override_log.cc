@@ -86,7 +86,7 @@ net::Task<Result<>> enter_step(net::Scope& scope, store::StoreClient& store, std
   co_return Result<>{};
 }
 
-// Those within `first` come first. The logs then take turns, so that none waits for another's backlog.
+// The items within `first` come first. The logs then take turns, so that none waits for another's backlog.
 std::vector<Item> in_turns(const std::vector<Item>& items, const store::Coverage& first) {
   std::multimap<size_t, Item> by_turn;
   std::map<store::MemberId, size_t> turns;

@@ -26,13 +26,15 @@ struct SetSpeed {
   map::Speed speed;
   // A vendor's speed does, and an operator's does not. It is the same throughout one override.
   bool yields_to_jams = false;
-  // Likewise. It then replaces no speed, and is what the estimator expects.
+  // This too is the same throughout one override. If it is set, the speed replaces no other, and is what the estimator
+  // expects.
   bool lies_beneath = false;
-  // Likewise. It is of a speed file as 0.9.0 stored them, which taxis and motorbikes have only through the cars.
+  // This too is the same throughout one override. It marks a speed file as 0.9.0 stored them, which taxis and
+  // motorbikes have only through the cars.
   bool is_lent = false;
 };
 
-// `speeds` ascend by segment.
+// `speeds` must be sorted by segment.
 std::string encode_override(std::span<const SetSpeed> speeds);
 Result<std::vector<SetSpeed>> decode_override(std::string_view blob);
 
@@ -63,7 +65,7 @@ void enter_override(pb::OverrideTable& table, const pb::Override& change, uint64
 void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim);
 // The table's entry if it has the change's name and version, or else null.
 const pb::Override* find_copy(const pb::OverrideTable& table, const pb::Override& change);
-// Among that entry and the claims of that name and version.
+// Returns the highest ballot among that entry and the claims of the same name and version.
 uint64_t highest_ballot(const pb::OverrideTable& table, const pb::Override& change);
 // How many other names are active or claimed.
 size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name);
@@ -89,7 +91,7 @@ std::vector<const pb::Override*> overrides_in_order(const pb::OverrideTable& tab
 std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);
 // The blobs of the other overrides that may close a road.
 std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region);
-// Those of its speed files, pending or not.
+// Returns the blobs of the region's speed files, whether they are pending or not.
 std::vector<uint64_t> speed_files_for(const pb::OverrideTable& table, RegionId region);
 
 // Whether a manifest with `table` that builds on `before` could list every override of the seal.

@@ -22,12 +22,12 @@ struct Worker {
   uint64_t number = 0;
   bool asking = false;
   bool has_been_asked = false;
-  // Of the last request.
+  // This is set if the last request failed.
   std::optional<Code> failure;
   bool has_advanced = false;
   // It has once sealed all that there was.
   bool has_been_current = false;
-  // And again since. The first such seal may have been ordered long before it came.
+  // It has done so again since. The first such seal may have been ordered long before it came.
   bool keeps_up = false;
   // It starts at its hiring.
   Instant advanced;

@@ -32,7 +32,7 @@ class LevelKeeper {
     Instant at;
   };
 
-  // By name.
+  // The key is the node's name.
   std::map<std::string, Seen> awaited_;
   FeatureLevel lowest_ = 0;
   Instant lowest_since_;

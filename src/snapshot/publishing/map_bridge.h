@@ -39,7 +39,7 @@ class MapBridge {
   Result<const Sources*> sources(const std::string& map_id, RegionId region, const std::string& other_id);
 
   const map::Library& maps_;
-  // By map.
+  // The key is the map's id.
   std::map<std::string, IdVector<RegionId, std::vector<RegionId>>> lenders_;
   std::map<std::pair<std::string, std::string>, IdVector<RegionId, Sources>> known_;
 };

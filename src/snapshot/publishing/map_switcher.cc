@@ -61,7 +61,8 @@ bool MapSwitcher::is_recovering(const Round& round) const {
   return false;
 }
 
-// With blank seals. Fitting all the overrides at once can take long, so it is done only if there is no way back.
+// The manifest has blank seals. Fitting all the overrides at once can take long, so it is done only if there is no way
+// back.
 net::Task<Result<pb::Manifest>> MapSwitcher::next_manifest(const pb::Manifest& served, bool is_accepted) {
   const Result<map::Map> map = maps_.find(next_map(served));
   if (!map) co_return error_of(map);

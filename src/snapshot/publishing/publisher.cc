@@ -24,7 +24,7 @@ constexpr Duration kRetryPause = 250ms;
 constexpr Duration kLeastGap = 1s;
 // How long a new leader's first round waits for seals.
 constexpr Duration kFirstPatience = 300ms;
-// In one period.
+// This limit applies to each period.
 constexpr int kMostExtras = 2;
 // How long a round goes on entering orders. The rest wait for the next.
 constexpr Duration kOrdersTime = 1s;

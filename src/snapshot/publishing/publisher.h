@@ -96,7 +96,7 @@ class Publisher {
   LevelKeeper levels_;
   Pace pace_;
   std::unique_ptr<SealOrders> orders_;
-  // Of the newest manifests that this node has seen in the store, or tried to commit.
+  // These are the ids of the newest manifests that this node has seen in the store, or tried to commit.
   std::set<SnapshotId> known_ids_;
 
   Instant next_round_;

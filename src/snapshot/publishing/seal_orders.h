@@ -17,10 +17,10 @@ namespace kestrel::snapshot {
 struct Offer {
   pb::Seal seal;
   Freshness freshness;
-  // When it was ordered.
+  // This is when the seal was ordered.
   Instant ordered;
   uint64_t round = 0;
-  // As in SealReply.
+  // These two mean the same as in SealReply.
   uint64_t weeks_inherited = 0;
   std::string week_problem;
 };
@@ -76,9 +76,9 @@ class SealOrders {
     pb::SealRequest request;
     std::optional<Offer> offer;
     Instant offered;
-    // Of the checkpoint in its first request.
+    // This is the coverage of the checkpoint in its first request.
     std::optional<store::Coverage> began_at;
-    // For its next request: the latest news from each of its neighbours.
+    // The region's next request carries this, which is the latest news from each of its neighbours.
     std::map<RegionId, std::string> news;
     // The round waits for this many of its calls, or for one that advances.
     int awaited = 0;
@@ -123,7 +123,7 @@ class SealOrders {
   Haste haste_ = Haste::kPromised;
   Crews crews_;
   IdVector<RegionId, Region> regions_;
-  // By the number of the call.
+  // The key is the number of the call.
   std::map<uint64_t, Unanswered> unanswered_;
   uint64_t calls_ = 0;
   uint64_t layout_followed_ = 0;

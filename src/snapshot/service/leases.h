@@ -52,7 +52,7 @@ class Leases {
   void promise_up_to(const Vote& saved, Instant now);
   // Whether a committed manifest says that votes are kept.
   bool may_keep_vote() const { return may_keep_vote_; }
-  // As in the note.
+  // pb::Note explains this flag.
   bool may_have_forgotten() const { return !is_query_node_ && (is_resuming_ || granting_ > newest()); }
 
   pb::Note request(Instant now) const;
@@ -64,7 +64,7 @@ class Leases {
   // The era is that of its manifest.
   void raise_target(SnapshotId id, const store::pb::Era& era);
   const store::pb::Era& target_era() const { return target_era_; }
-  // As in the note. It only passes this on.
+  // pb::Note explains the least target. This class only passes it on.
   void set_least_target(SnapshotId id) { least_target_ = id; }
   // Takes in its sitting, and the voters that it records as gone.
   void note_committed(const pb::Electorate& electorate, Instant now);
@@ -121,18 +121,19 @@ class Leases {
   SnapshotId target_ = 0;
   store::pb::Era target_era_;
   SnapshotId least_target_ = 0;
-  // Of the newest switch.
+  // This is the era of the newest switch.
   store::pb::Era newest_era_;
   std::map<SnapshotId, pb::Electorate> switches_;
   Clearances of_ingest_nodes_;
   Clearances of_all_;
   std::map<uint64_t, Clearances> of_life_;
-  // By URL. The store lets only one node be the member there, and a restarted node waits out its last life's grants.
+  // The key is the URL. The store lets only one node be the member there, and a restarted node waits out its last
+  // life's grants.
   std::map<std::string, Clearances> of_member_;
   GoneVoters gone_voters_;
   HeldGrants grants_;
 
-  // As a grantor. Only a query node uses the first, and only an ingest node the second.
+  // The node keeps these as a grantor. Only a query node uses the first, and only an ingest node the second.
   Seats seats_;
   Retirements retirements_;
   bool is_member_ = false;

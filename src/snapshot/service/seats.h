@@ -71,7 +71,7 @@ class Retirements {
   // Instant::max() while it is no member.
   Instant earlier_lives_until_ = Instant::max();
   std::map<uint64_t, Clearances> of_life_;
-  // By URL.
+  // The key is the member's URL.
   std::map<std::string, Clearances> of_member_;
 };
 

@@ -49,7 +49,7 @@ class Switcher {
     std::function<SnapshotId()> missing = [] { return 0; };
     // Earlier snapshots may lack what has been brought back after a stop. No switch to one begins.
     std::function<SnapshotId()> least_target = [] { return 0; };
-    // As in store::ReplicaStatus.
+    // store::ReplicaStatus explains this value.
     std::function<uint64_t()> rebuilt_in = [] { return 0; };
     std::function<bool()> is_changing_members = [] { return false; };
   };
@@ -150,7 +150,7 @@ class Switcher {
   SnapshotId foreign_ = 0;
   Contacts contacts_;
   QueryNodes query_nodes_;
-  // By any ingest node, as far as this one knows.
+  // This is when any ingest node last heard from a query node, as far as this one knows.
   Instant query_node_heard_ = Instant::min();
   StagingWait wait_;
   std::map<SnapshotId, SnapshotPtr> targets_;

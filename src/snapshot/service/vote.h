@@ -15,7 +15,8 @@ struct Vote {
   // nothing before this sitting.
   SnapshotId snapshot = 0;
   SnapshotId sitting = 0;
-  // As in store::ReplicaStatus. Another node may have spoken for this life if the store has rebuilt its data since.
+  // This comes from store::ReplicaStatus. Another node may have spoken for this life if the store has rebuilt its data
+  // since.
   uint64_t rebuilt_in = 0;
 };
 

@@ -19,8 +19,8 @@ class VoteKeeper {
 
   // Call it whenever the leases may have changed.
   void tend();
-  // For an ingest node that counts in the store. A life that is resuming may then grant if `is_named` by the newest
-  // manifest and the store has the data that it had. Otherwise a new life takes its place.
+  // Call this once an ingest node counts in the store. A life that is resuming may then grant if `is_named` by the
+  // newest manifest and the store has the data that it had. Otherwise a new life takes its place.
   void note_counted(uint64_t rebuilt_in, bool is_named);
   // Ends the life for good.
   void resign();

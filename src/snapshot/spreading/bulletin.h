@@ -23,7 +23,7 @@ class Bulletin {
   // `sources` is asked on the loop, about once a second.
   Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources);
 
-  // Answers Watch.
+  // Adds the handler that answers Watch calls.
   void serve(net::Router& router);
 
   SnapshotPtr newest() const;

@@ -53,7 +53,7 @@ class Feed {
   Result<> update(const map::Map& map, const Snapshot& snapshot, RegionId region, SealedSpeeds& known) const;
   // Starts to fetch what that will ask for within seconds, and returns at once.
   void prefetch(const Snapshot& snapshot, RegionId region, const SealedSpeeds& known) const;
-  // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
+  // Fetches the borders of all `regions` at once, in the form that overlay::BorderCosts::from_bytes takes.
   Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
   // Null if the region has none.
   Result<std::shared_ptr<const map::Barriers>> barriers(const map::Map& map, const Snapshot& snapshot,

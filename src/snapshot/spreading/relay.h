@@ -20,7 +20,7 @@ class Origin {
   // Id 0 asks for the newest.
   virtual net::Task<Result<Snapshot>> snapshot(SnapshotId id) = 0;
   virtual net::Task<Result<pb::SnapshotIds>> ids() = 0;
-  // Checked against its hash.
+  // The blob has been checked against its hash.
   virtual net::Task<Result<std::string>> blob(pb::GetBlobRequest request) = 0;
 };
 

@@ -41,7 +41,7 @@ class RemoteOrigin : public Origin {
   };
 
   void send_bundles();
-  // With no parent it asks the sources.
+  // If there is no parent, it asks the sources.
   net::Task<> fetch_bundle(std::string parent, std::vector<Wanted> bundle);
   template <typename In, typename Out>
   net::Task<Result<Out>> ask_sources(net::Method<In, Out> method, In request, size_t turn);

@@ -14,7 +14,7 @@ inline bool is_of_old_release(const pb::Week& week) {
 // What release 0.10.0 kept of the files among those sources, in case their list was lost.
 uint64_t old_hash_of_files(const std::set<history::Source>& sources);
 
-// With its index, and those parts of the day.
+// Loads the week's index, and the given parts of the day.
 Result<history::old::Week> load_old_week(const map::Map& map, RegionId region, const pb::Week& stored,
                                          const BlobSource& blobs, history::DayParts parts = ~history::DayParts{},
                                          WeekRoads roads = WeekRoads::kLoaded);

@@ -19,7 +19,7 @@ constexpr uint32_t kWeekTablesLevel = 3;
 constexpr size_t kRoadsInBlob = size_t{1} << 20;
 
 using Blobs = std::map<store::BlobHash, store::Bytes>;
-// Borrows them.
+// The source borrows the blobs, which must outlive it.
 BlobSource source_of(const Blobs& blobs);
 // Fetches each blob that is not 0, and then calls decode(its place in `hashes`, its bytes) for all of them at once.
 Result<> decode_each(std::span<const store::BlobHash> hashes, const BlobSource& blobs,
@@ -35,13 +35,13 @@ void save_sources(const std::set<history::Source>& sources, pb::WeekTable& store
 void save_sums(const history::Table& sums, pb::WeekTable& stored, Blobs& blobs);
 void save_usual(const history::UsualWeek& usual, pb::WeekFit& stored, Blobs& blobs);
 
-// Of a table, or of an earlier release's week. The hash 0 gives an empty one.
+// Loads the index of a table, or of an earlier release's week. The hash 0 gives an empty one.
 Result<pb::WeekIndex> load_index(store::BlobHash hash, const BlobSource& blobs);
 std::vector<history::Source> sources_in(const pb::WeekIndex& index);
 Result<history::Table> load_sums(const map::Map& map, RegionId region, const pb::WeekTable& stored,
                                  const BlobSource& blobs);
 enum class WeekRoads : uint8_t { kLoaded, kLeftOut };
-// With those parts of the day.
+// Loads only the given parts of the day.
 Result<history::UsualWeek> load_usual(const map::Map& map, RegionId region, const pb::WeekFit& stored,
                                       const BlobSource& blobs, history::DayParts parts = ~history::DayParts{},
                                       WeekRoads roads = WeekRoads::kLoaded);

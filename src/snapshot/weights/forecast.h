@@ -20,7 +20,7 @@ namespace kestrel::snapshot {
 
 using BlobSource = std::function<Result<store::Bytes>(store::BlobHash)>;
 
-// Until then the week stands for free flow.
+// Until a week is in use, it stands for free flow.
 inline bool is_in_use(const pb::Week& week, int64_t unix_ms) {
   return (week.has_fit() || !week.roads().empty()) && !week.unreadable() && unix_ms >= week.used_from_unix_ms();
 }

@@ -14,7 +14,7 @@ struct Measured {
   // Closed, with no evidence, where it is not known.
   std::vector<map::Speed> speeds;
   std::vector<map::Wait> waits;
-  // As in traffic::Estimate.
+  // traffic::Estimate explains these bytes.
   std::vector<uint8_t> evidence;
 };
 
@@ -38,7 +38,7 @@ std::string encode_jams(const Measured& measured, IdRange<SegmentId> region,
 // The evidence of those jams, and none for the other segments.
 Result<std::vector<uint8_t>> decode_jams(std::string_view blob, size_t segments);
 
-// Those of an override's speeds that replace any in a region.
+// Returns those of an override's speeds that replace any in a region.
 std::span<const SetSpeed> speeds_within(std::span<const SetSpeed> speeds, IdRange<SegmentId> region);
 
 }  // namespace kestrel::snapshot

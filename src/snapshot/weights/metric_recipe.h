@@ -39,7 +39,7 @@ struct MetricRecipe {
 // The speeds of some regions' forecasts.
 using KnownSpeeds = std::map<RegionId, RegionSpeeds>;
 
-// For the whole map, and any metric.
+// Computes the conditions of the whole map under any metric.
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
                                     const BlobSource& blobs, const KnownSpeeds& known = {});
 

@@ -27,11 +27,11 @@ struct Layer {
   store::BlobHash blob = 0;
   // Null if it only stands for what a forecast includes.
   const pb::Override* entry = nullptr;
-  // At any time in the slot.
+  // This is true if it is in force at any time in the slot.
   bool is_in_force = false;
   // Today's speeds include it.
   bool is_sealed = false;
-  // Those that it covers whole.
+  // These are the minutes that it covers whole.
   Minutes minutes;
   std::vector<SetSpeed> speeds;
 };
@@ -43,7 +43,7 @@ Minutes minutes_that_count(const pb::Seal& seal, TimeSlot slot) {
   return {gone > 0 && gone < TimeSlot::kMinutes ? static_cast<int>(gone) : 0, TimeSlot::kMinutes};
 }
 
-// In order, and without their speeds.
+// Returns the layers in order, without their speeds.
 std::vector<Layer> layers_of(const pb::Manifest& manifest, RegionId region, TimeSlot slot, bool uses_today) {
   const pb::Seal& seal = seal_for_slots(manifest, region);
   const std::set<uint64_t> sealed{seal.overrides().begin(), seal.overrides().end()};
@@ -97,7 +97,7 @@ std::vector<Minutes> split(Minutes all, std::span<const Layer> layers) {
   return spans;
 }
 
-// Its shares add up to 1.
+// The shares that are added must come to 1.
 struct MeanTime {
   void add(float share, map::Speed speed, map::Wait wait) {
     hours_per_km += share / static_cast<float>(speed.kmh());

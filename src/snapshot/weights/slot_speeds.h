@@ -10,7 +10,7 @@
 
 namespace kestrel::snapshot {
 
-// At any time in it.
+// Returns whether the override is in force at any time in the slot.
 bool is_in_force_in(const pb::Override& entry, TimeSlot slot);
 bool sets_speeds_in(const pb::Override& entry, RegionId region);
 Result<std::vector<SetSpeed>> speeds_set_by(store::BlobHash override_blob, const BlobSource& blobs);
@@ -18,7 +18,7 @@ Result<std::vector<SetSpeed>> speeds_set_by(store::BlobHash override_blob, const
 // For one region of one map, equal keys mean equal speeds.
 uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot slot);
 
-// By the rules of the manifest's feature level. The arguments are as for `forecast`.
+// Computes the speeds by the rules of the manifest's feature level. The arguments are as for `forecast`.
 Result<RegionSpeeds> slot_speeds(const map::Map& map, const pb::Manifest& manifest, RegionId region, TimeSlot slot,
                                  const RegionSpeeds& today, const BlobSource& blobs, Groundwork* known);
 

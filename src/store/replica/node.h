@@ -148,7 +148,7 @@ class Node {
   bool ended_ = false;
   bool lacks_journal_ = false;
   std::optional<AnchorFacts> anchor_;
-  // Of its last sync.
+  // This says why the anchor's last sync failed, if it did.
   std::string anchor_failure_;
   bool joined_with_snapshot_ = false;
   uint64_t confirmed_ = 0;

@@ -103,7 +103,7 @@ class Roster {
   uint64_t rebuilt_in() const { return footing_.rebuilt_in(); }
   void note_rebuilt_in(uint64_t epoch) { footing_.set_rebuilt_in(epoch); }
   void note_heard_by_all() { starts_[self_.id].note_heard_by_all(epoch()); }
-  // Of this node's own log, for this start.
+  // Sets the cutoff of this node's own log, for this start.
   void set_cutoff(Position last);
   // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
   // The disk is no longer outdated.

@@ -109,7 +109,7 @@ class Dijkstra {
                                   std::span<const Positions> targets, bool measures);
   std::vector<Fastest> search(const Weights& weights, Direction direction, const Positions& start,
                               std::span<const Positions> ends, bool measures);
-  // Of all the paths that the labels give that time.
+  // Measures all the paths to which the labels give that time.
   Lengths measure(const Weights& weights, Direction direction, const Positions& start, const Positions& end,
                   uint64_t time_ms) const;
   // Leaves the labels in place.

@@ -26,7 +26,8 @@ class PastCluster {
   // The fixes ascend by time. `report` is told after each seal how many have been sent.
   PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes, std::function<void(size_t)> report);
 
-  // Of the fixes before that time, or of those up to half a minute earlier. Times must not fall.
+  // The snapshot is made from the fixes before that time, or from those up to half a minute earlier. Times must not
+  // fall.
   std::shared_ptr<const PastSnapshot> snapshot_at(int64_t unix_ms);
 
  private:

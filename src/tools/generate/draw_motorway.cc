@@ -212,7 +212,7 @@ class Drawing {
   uint32_t which_;
   Carriageways road_;
   Sketch& sketch_;
-  // Of the stretch after each station.
+  // This has the level of the stretch after each station.
   std::vector<Level> levels_;
   OsmId next_node_;
   OsmId next_way_;

@@ -63,7 +63,7 @@ struct Tries {
   Instant deadline;
   bool is_bulk = false;
   Callback<void(const Result<net::Response>&, const Tries&)> done;
-  // Of the latest try.
+  // This client made the latest try.
   Client* client = nullptr;
   // All but the last are given up after kBalancedTry.
   bool are_short = false;

@@ -12,7 +12,7 @@
 
 namespace kestrel::sim {
 
-// Of a call's last try. Those of the node are 0 if it did not answer.
+// These are the phases of a call's last try. The node's phases are 0 if it did not answer.
 struct Phases {
   // Takes the node's times from the value of a Server-Timing field.
   void read_server_timing(std::string_view field);

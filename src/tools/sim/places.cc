@@ -23,7 +23,7 @@ constexpr int kPlaceTries = 48;
 // densest.
 constexpr int kSmoothingTiles = 3;
 constexpr double kLeastDensityShare = 0.1;
-constexpr double kLeastMetroShare = 0.01;  // Of the largest.
+constexpr double kLeastMetroShare = 0.01;  // This is a share of the largest metro.
 constexpr size_t kMostMetros = 64;
 
 uint64_t tile_of(Coordinate place, int east = 0, int north = 0) {

@@ -89,7 +89,7 @@ class Corridors {
     static constexpr uint32_t kMostOut = 5;
     static constexpr int kLengthBits = 20;
 
-    // Of any other, only its place in `wide_`.
+    // For a wide link, this is only its place in `wide_`.
     uint32_t corridor = 0;
     float start_m = 0;
     // These two count from its own index.
@@ -106,7 +106,7 @@ class Corridors {
   static_assert(sizeof(Packed) == 16);
   struct Wide {
     Link link;
-    // A part of `side_roads_`.
+    // These two give a range of `side_roads_`.
     uint32_t first_side_road = 0;
     uint32_t side_roads = 0;
   };

@@ -35,7 +35,7 @@ class HeldJams {
   void note_change(const Expected& before, const Expected& after, int32_t now);
   // Puts back the jams of the estimate before, where they should stand. `found` has every jam that is in this one.
   void apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate);
-  // For Places::note_jams.
+  // Returns the ages that Places::note_jams takes.
   std::map<Square, int64_t> ages_s(int32_t now) const;
 
   void serialize(auto& serializer) { serializer(jams_, bridged_until_); }
@@ -68,7 +68,7 @@ class HeldJams {
   const map::Map& map_;
   IdRange<SegmentId> segments_;
   const Places& places_;
-  // By index.
+  // The jams are sorted by their segments' indexes.
   std::vector<Jam> jams_;
   int32_t bridged_until_ = INT32_MIN;
   int64_t renamed_ago_s_ = INT32_MAX;

@@ -142,7 +142,7 @@ class JamFloor {
   std::vector<Car> cars_;
   // A car that has another road close beside it is followed on that one too. These are in order of their drivers.
   std::vector<Car> twins_;
-  // As of the last `apply`, in order of their drivers. They only save time.
+  // These are from the last `apply`, in the order of their drivers. They only save time.
   std::vector<Beside> besides_;
   std::vector<FreePass> passes_;
   // The drivers who have been passed and have long been slow, in order, with their corridors.

@@ -23,7 +23,7 @@ class Jams {
     uint32_t index = 0;
     // Beyond free flow, with any wait at its end.
     float delay_s = 0;
-    // That of its slowest cell.
+    // This is the pace of its slowest cell.
     float worst_pace = 0;
     // Whether its cars are slower than ordinary traffic gets.
     bool is_deep = false;

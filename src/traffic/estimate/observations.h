@@ -53,7 +53,7 @@ struct Hold {
   float seconds = 0;
   // Negative where GPS error seems to move the car back.
   float gained_m = 0;
-  // Since it first slowed.
+  // This counts from when the car first slowed.
   float lasted_s = 0;
   float age_s = 0;
   // How old it was when the cluster got it.
@@ -76,7 +76,7 @@ struct Hold {
   bool drove_off_road = false;
   // Whether only a repeated place shows it, with no speed, or with that of a wait at lights.
   bool is_repeat = false;
-  // As in a Leg.
+  // Leg explains this distance.
   float left_m = 0;
   // What its device's own clock says now, in Unix seconds. 0 if unknown.
   int64_t device_now_s = 0;
@@ -93,9 +93,9 @@ struct Gap {
   float age_s = 0;
   float late_s = 0;
   float error_m = 0;
-  // As reported at its end. Negative if unknown.
+  // This is the speed that was reported at its end, or negative if that is unknown.
   float to_m_s = -1;
-  // By the driver's own clock.
+  // This time is by the driver's own clock.
   int64_t until_unix_ms = 0;
   // Whether a gap came before it too.
   bool is_usual = false;
@@ -117,7 +117,7 @@ struct FirstFix : Gap {};
 struct Vanished {
   map::Position position;
   uint32_t driver = 0;
-  // Of its last fix.
+  // This is the age of the driver's last fix.
   float age_s = 0;
 };
 
@@ -165,7 +165,7 @@ struct Loss {
   bool is_partial = false;
   // Whether its track began so late that the car may already have been held up, and driven past.
   bool began_held = false;
-  // As in a Leg.
+  // Leg explains this distance.
   float left_m = 0;
 };
 
@@ -180,9 +180,9 @@ struct Observations {
   }
 
   std::vector<Passage> passages;
-  // Of drivers who are under way.
+  // These come from drivers who are under way.
   std::vector<Pass> passes;
-  // Of those who have slowed, until they get away. Each driver's are in order.
+  // These come from drivers who have slowed, until they get away. Each driver's are in order.
   std::vector<std::variant<Hold, Pass, Getaway, Gap>> held;
   std::vector<Loss> losses;
   std::vector<Vanished> vanished;

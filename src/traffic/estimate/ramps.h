@@ -47,7 +47,7 @@ class Ramps {
 
   explicit Ramps(const map::Map& map) : map_(map) {}
 
-  // Not valid if no ramp runs the same way beside the segment's middle.
+  // The result is not valid if no ramp runs the same way beside the segment's middle.
   SegmentId ramp_beside(SegmentId road);
   // Whether a pass of a segment that has a ramp beside it is to be believed. Takes each pass once.
   bool weigh(const Pass& pass, int32_t time, const Cars& cars);
@@ -69,7 +69,7 @@ class Ramps {
   Beside find_beside(map::Position from) const;
 
   const map::Map& map_;
-  // By road.
+  // The key is the road's segment.
   std::unordered_map<SegmentId, Beside> besides_;
 };
 

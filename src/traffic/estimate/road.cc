@@ -30,7 +30,7 @@ using Floats = float __attribute__((vector_size(kRoadLanes * sizeof(float))));
 using Wholes = int32_t __attribute__((vector_size(kRoadLanes * sizeof(int32_t))));
 using Block = std::array<Floats, kRoadLanes>;
 
-// By code.
+// The index is the speed's code.
 constexpr auto kMetresPerSecond = [] {
   std::array<float, 256> speeds{};
   for (size_t at = 0; at < speeds.size(); ++at) speeds[at] = metres_per_second({static_cast<uint8_t>(at)});
@@ -73,7 +73,7 @@ static_assert(std::ranges::all_of(std::views::iota(0, 1024), [](int quarters) {
   return speed_code_of(std::min(quarters, kMostQuarterKmh)) == map::Speed::from_kmh(quarters / 4.0).code;
 }));
 
-// As kMetresPerSecond.
+// This computes what kMetresPerSecond lists.
 float metres_per_second_of(int32_t code) {
   return as_float(code <= 120 ? code : (code - 60) * 2) * metres_per_second({1});
 }

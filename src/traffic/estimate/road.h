@@ -32,7 +32,7 @@ struct alignas(32) Road {
   static constexpr float kFewCars = 1;
   static constexpr float kShortestM = 0.1F;
 
-  // With no evidence.
+  // Makes a road that has no evidence yet.
   static Road of(const map::Segment& segment) {
     return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, kShortestM),
             .free_flow = segment.free_flow,
@@ -49,7 +49,7 @@ struct alignas(32) Road {
   Tally pace;
   Tally wait_s;
   float length_m = 0;
-  // As of the last estimate.
+  // This has the value that the last estimate used.
   uint16_t expected_1024ths = 1024;
   // The latest two drivers, and in 1/100 how much of the pace's weight each still has.
   std::array<DriverTag, 2> drivers{};

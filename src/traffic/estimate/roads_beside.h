@@ -16,7 +16,7 @@ struct RoadBeside {
 
 using RoadsBeside = boost::container::static_vector<RoadBeside, 8>;
 
-// Those within 30 m of a place, nearest first.
+// Returns the roads within 30 m of a place, with the nearest first.
 RoadsBeside roads_beside(const map::Map& map, map::Position from);
 
 // The log of the odds that a fix was taken on the line from which both distances count, and not on the one beside it.

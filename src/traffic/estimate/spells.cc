@@ -354,7 +354,7 @@ void Spells::restore(Spell spell) {
       gates_.edit(mark.index).passers[0].entered = spell.since;
   }
   if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.push_back(spell.marks);
-  // Of a driver's two spells, the present one comes first.
+  // If a driver has two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;
   open(key, std::move(spell));

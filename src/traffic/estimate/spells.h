@@ -43,9 +43,9 @@ class Spells {
   // Drops what is disproved or too old.
   Reviewed review(const Places& places, const WasJammed& was_jammed);
   Reviewed reviewed() const;
-  // With times that count from the present.
+  // Returns all spells, with times that count from the present.
   std::vector<Spell> all() const;
-  // Those that a batch could repeat, likewise.
+  // Returns the ended spells that a batch could repeat. Their times count from the present too.
   std::vector<EndedSpell> ended() const;
   // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
   float weight_of(const Spell& spell) const;
@@ -64,7 +64,7 @@ class Spells {
   // A segment's gate is loaded in these two steps.
   void load_far_ahead(uint32_t index) const { gates_.load_block_ahead(index); }
   void load_ahead(uint32_t index) const { gates_.load_ahead(index); }
-  // With times that count from the present.
+  // Returns a segment's gate, with times that count from the present.
   Gate gate(uint32_t index) const;
   // Where a gap began whose driver another owner last heard. Its segment is not valid if no spell tells.
   map::Position inherited_start(const Gap& gap);
@@ -157,7 +157,7 @@ class Spells {
   void note_side(Entry& entry, const Hold& hold) const;
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
-  // In order.
+  // The result is sorted.
   Whereabouts last_overtakers() const;
   void redact(uint32_t index, Gate& gate, int32_t time, const Whereabouts& overtakers) const;
   void let_through(const Crossing& crossing);
@@ -185,11 +185,11 @@ class Spells {
   HugeVector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
   HugeVector<uint64_t> index_;
-  // By driver.
+  // The key is the driver.
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
   // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
-  // By segment.
+  // The key is the segment's index.
   std::unordered_map<uint32_t, TunnelLanes> tunnel_lanes_;
   // Where the blind gaps since the last review began.
   std::vector<uint32_t> blind_;

@@ -36,8 +36,8 @@ class Tunnels {
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 
-  // With times that count from the present. It includes those of the `silent` cars, which have yet to be reported as
-  // vanished, that have gone into a tunnel.
+  // Returns the awaited cars, with times that count from the present. It includes those of the `silent` cars, which
+  // have yet to be reported as vanished, that have gone into a tunnel.
   std::vector<AwaitedCar> awaited(std::span<const Vanished> silent) const;
   // Likewise: when and how often cars have lately got through each tunnel, but not who.
   std::vector<SavedGate> used_gates() const;
@@ -60,7 +60,7 @@ class Tunnels {
     uint8_t cut_off_with = 0;
   };
 
-  // By the tunnel's first segment.
+  // The key is the tunnel's first segment.
   using Inside = std::map<uint32_t, std::vector<Car>>;
 
   // The time for which a car that came out had been unheard.
@@ -79,7 +79,7 @@ class Tunnels {
   float free_flow_s(uint32_t index) const;
   // The first segment of the tunnel that a car is in or reaches in so long, or Corridors::kEnd.
   uint32_t tunnel_at(map::Position position, float approach_s) const;
-  // Its segments. Empty if it ends underground, or in another region.
+  // Returns the tunnel's segments, or none if it ends underground or in another region.
   std::vector<uint32_t> way_through(uint32_t first) const;
   float free_flow_s(std::span<const uint32_t> way) const;
   // The way from its mouth, and from each turn underground. Cars that take a turn say nothing of the rest.

@@ -39,7 +39,7 @@ class WatchedSegments {
 
  private:
   IdRange<SegmentId> own_;
-  // Ascending.
+  // The segments are in ascending order.
   map::SharedArray<SegmentId> rim_;
 };
 

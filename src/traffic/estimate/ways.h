@@ -14,7 +14,7 @@ struct Stand {
   auto operator<=>(const Stand&) const = default;
 
   uint32_t index = 0;
-  // From the start of that segment.
+  // This counts from the start of that segment.
   float along_m = 0;
   uint32_t driver = 0;
   // Whether its fixes fit another place better, though they cannot rule out this one.

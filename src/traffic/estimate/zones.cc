@@ -28,8 +28,8 @@ constexpr float kNearbyWeight = 12;
 constexpr float kRegionWeight = 15;
 constexpr float kNoQueuesWeight = 30;
 constexpr float kDrivenWeight = 0.25F;
-// Of a region's driving, the share on roads with one car. Lone queues count in full above kThinShare, and not at all
-// below kDenseShare.
+// These are shares of a region's driving that is on roads with one car. Lone queues count in full above kThinShare, and
+// not at all below kDenseShare.
 constexpr float kThinShare = 0.8F;
 constexpr float kDenseShare = 0.6F;
 // More than this is gridlock on a few roads, and says nothing of the rest.

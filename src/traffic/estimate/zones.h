@@ -66,13 +66,13 @@ class Zones {
     uint32_t first_segment = 0;
     uint32_t end_segment = 0;
     uint32_t patch = 0;
-    // Where its roads start.
+    // These are the squares in which the zone's roads start.
     std::vector<Square> squares;
     Evidence evidence{};
     Paces pace{1, 1, 1};
     // The seconds that were lately driven, at free flow, and as their sum those on roads with only one car.
     Evidence lone{};
-    // Since the last `settle`: the seconds lost in queues that no second driver saw.
+    // These are the seconds lost since the last `settle`, in queues that no second driver saw.
     Paces queued_s{};
     // The wait to expect, for each second at free flow.
     Paces wait_share{};
@@ -88,7 +88,7 @@ class Zones {
 
   Zones(const map::Map& map, RegionId region);
 
-  // They cover the region.
+  // The zones cover the whole region.
   std::span<Zone> all() { return zones_; }
   // The segment is counted from the region's first.
   Zone& of(uint32_t segment) { return zones_[number_of(segment)]; }
@@ -118,17 +118,17 @@ class Zones {
     };
 
     Coordinate centre;
-    // With itself.
+    // The patch counts among its own neighbours.
     std::vector<Neighbour> neighbours;
     Evidence recent{};
     Evidence lasting{};
-    // In minutes.
+    // This evidence is counted in minutes.
     Evidence queueing{};
     float faded_s = 0;
   };
 
   static constexpr uint32_t kRunSegments = 32;
-  // Of a run of segments: how many zones begin before it, and at which of its own one does.
+  // For a run of segments, this says how many zones begin before it, and at which of its own segments one begins.
   struct Starts {
     uint32_t before = 0;
     uint32_t here = 0;
@@ -141,13 +141,13 @@ class Zones {
   void list_starts(uint32_t segments);
   void link_patches();
   std::vector<Evidence> pool(Evidence Patch::* kind) const;
-  // For each patch.
+  // The result has one entry for each patch.
   std::vector<Paces> wait_shares(float lone_share) const;
 
   std::vector<Zone> zones_;
   std::vector<Starts> starts_;
   std::vector<Patch> patches_;
-  // By row and column.
+  // The key is the patch's row and column.
   std::map<std::pair<int32_t, int32_t>, uint32_t> patch_at_;
 };
 

@@ -29,18 +29,18 @@ class Drivers {
   // The standing that silent cars have borne out since the last call.
   Observations review_silence(Stamp now);
 
-  // Those of all the shards, for a summary.
+  // Lists the drivers of all the shards, for a summary.
   std::vector<KnownDriver> list(int64_t now_unix_ms) const;
   Senders& senders() { return senders_; }
   void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
   void serialize(Serializer& serializer, Stamp now);
-  // In order.
+  // The result is sorted.
   Whereabouts whereabouts(Stamp now) const;
 
  private:
   static constexpr size_t kMaxShards = 16;
 
-  // By the low bits, which a driver's spare tracks share.
+  // The shard depends only on the low bits, which a driver's spare tracks share.
   uint8_t shard_of(DriverHash driver) const {
     return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
   }

@@ -48,7 +48,7 @@ class FixMarks {
   bool contradicts(const Fix& fix) const;
 
   std::array<Mark, kMarks> marks_{};
-  // Of the latest unbroken run of supposed repeats. Times are milliseconds, modulo 2^32.
+  // These describe the latest unbroken run of supposed repeats. Times are milliseconds, modulo 2^32.
   uint32_t seen_ms_ = 0;
   uint32_t first_ms_ = 0;
   uint32_t first_received_ms_ = 0;

@@ -84,7 +84,7 @@ class HoldMeter {
   Hold report(const Leg& leg);
 
   Spell spell_;
-  // Since the latest slow leg.
+  // These two count from the latest slow leg.
   float run_s_ = 0;
   float run_m_ = 0;
   // The segment that the car was last seen to enter, or was first found driving on, and how long ago.

@@ -74,7 +74,7 @@ float left_of(const PieceGraph& graph, Spot spot, const match::Frame& frame) {
   return frame.to_metres(piece.start).dot({piece.direction().y, -piece.direction().x});
 }
 
-// Without its ages.
+// The leg's ages are left unset.
 Leg leg_of(const PieceGraph& graph, const Track& track, const match::Move& move) {
   const float off_road_m = std::max(kOffRoadM, kOffRoadErrors * track.trace.receiver().claimed_m());
   Leg leg{move};

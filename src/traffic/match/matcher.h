@@ -77,7 +77,7 @@ struct Parting {
   bool has_jumped = false;
   // When it was last heard, if its silence may mean that it stands. Else 0.
   Stamp halted_at;
-  // As in its track.
+  // This is copied from the car's track.
   Stamp placed_at;
 };
 
@@ -143,7 +143,7 @@ class Matcher {
   std::optional<Parting> parting_before(const Track& track, const Fix& fix);
   // Takes the first leg of a track that has a parting before it.
   void bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Moment received, Use use);
-  // With no start and no length.
+  // The gap that it returns has no start and no length yet.
   Gap gap_until(const Track& track, const Fix& fix, const Leg& leg) const;
   void report(Track& track, const Leg& leg, Use use);
   // The part of that which tells of hold-ups and lost time.
@@ -161,9 +161,9 @@ class Matcher {
   bool lists_matches_;
   Output output_;
   Observations unused_;
-  // Of this step's fixes that needed a wide search: how many more had no way to them than had one.
+  // Among this step's fixes that needed a wide search, so many more had no way to them than had one.
   int far_fixes_lost_ = 0;
-  // Of the fix that is being followed. Few have one, and a local would be cleared for each.
+  // This belongs to the fix that is being followed. Few have one, and a local would be cleared for each.
   std::optional<Parting> parting_;
   std::unordered_map<DriverHash, Parting> partings_;
 };

@@ -35,7 +35,7 @@ class Senders {
 
   struct Sender {
     Stamp moved;
-    // Those since it last moved.
+    // This counts the dead stops since the sender last moved.
     int64_t dead_stops = 0;
   };
 

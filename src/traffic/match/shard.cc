@@ -19,8 +19,8 @@ constexpr size_t kGroup = 16;
 constexpr size_t kDrivingOn = 3;
 // So many are matched in about 20 ms. A whole replay also knows where each passer entered its segment.
 constexpr size_t kFewFixes = 20'000;
-// Of more, rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it drove in,
-// or else to the start of a spell that the seal holds.
+// If there are more, rebuilding a track takes only its last few fixes. For a slow car they must reach back to where it
+// drove in, or else to the start of a spell that the seal holds.
 constexpr size_t kFixesToRebuild = 2;
 constexpr size_t kSlowFixesToRebuild = 5;
 constexpr float kFastSpeed = 8;
@@ -282,7 +282,7 @@ void Shard::load_ahead(size_t job) const {
     const std::span<const Job> rest = std::span{jobs_}.subspan(std::min(job + ahead * kGroup, jobs_.size()));
     return rest.first(std::min(kGroup, rest.size()));
   };
-  // Of a settled car, only the best hypothesis is likely to be read. Of others, only the best few drive on.
+  // For a settled car, only the best hypothesis is likely to be read. For others, only the best few drive on.
   const auto likely = [&](const Job& one, size_t most) {
     const Track& track = tracks_[one.track];
     const auto all = track.trace.hypotheses();
@@ -310,7 +310,7 @@ void Shard::load_ahead(size_t job) const {
 
 void Shard::list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
   for (size_t track = 0; track < tracks_.size(); ++track) {
-    // By the phone's clock.
+    // This time is by the phone's clock.
     const int64_t since_unix_ms = now_unix_ms - match::kLongestMoveMs + int64_t{1000} * tracks_[track].times.lead_s;
     if (presences_[track] && presences_[track]->silent_from_unix_ms() >= since_unix_ms) continue;
     if (tracks_[track].times.seen_unix_ms >= since_unix_ms) continue;

@@ -108,7 +108,7 @@ class Shard {
   // Open addressing. An entry is a driver's hash above its track's number plus one, and 0 is free.
   HugeVector<uint64_t> index_;
   HugeVector<Track> tracks_;
-  // These are by track.
+  // These have one entry for each track.
   HugeVector<std::optional<Presence>> presences_;
   HugeVector<FixMarks> marks_;
   std::vector<FixNumbers> numbers_;

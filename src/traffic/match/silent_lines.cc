@@ -119,7 +119,7 @@ struct Lines {
   }
 
   std::vector<Placed> cars;
-  // Of each block of cars.
+  // This has the shortest silence in each block of cars, so that a search can skip the block.
   std::vector<float> least_silent_s;
 };
 

@@ -24,7 +24,7 @@ struct ScoreOptions {
   bool lose_nodes = false;
   // If set, these drives replace the simulator's, in this process, and only the watched roads are scored.
   std::filesystem::path recording;
-  // Of a recording's cars.
+  // This share of a recording's cars sends probes.
   double probe_share = 0.1;
   // For a recording only: as in RegionTraffic::Options.
   traffic::MakeJamEstimator jam_estimator;
