@@ -69,6 +69,10 @@ That raises the limit, and casts doubt on all earlier dates, which covers a late
 
 `NoTimeThatClocksLoseInAPowerCutHidesALateFeedBesideAPromptOne` failed on 8 seeds of 8, by up to 49 s. The price is on the safe side. If a quarter of one node's first senders come back with fast clocks, traffic from before looks older by as much, and so do right phones while that lasts.
 
+A tester (a model) found that price too high where the quarter is one phone. After a plain restart of all nodes, one rejected probe at an idle ingest node made every sound fix look 15 minutes late for a minute, and raised the limit for good.
+So a node's reading now says whether it rests on under 64 fixes. Beside one that rests on more, it then shows no lost time, though it still denies a step back. `AFastPhoneMakesNoFixLateAfterAllNodesHaveRestarted` failed on 8 seeds of 8, with ages of up to 906 s.
+Few senders are still believed while no node has more, as a small fleet has no other witness. And a handful of prompt phones with a node to themselves no longer show lost time beside a large late feed, as they look just like fast ones.
+
 ## Seed 1035
 
 On that seed of `SourcesOnSeeds`, a region's date was once 1,132 ms too new. It passes on later builds, so its own run was not seen again. But one of its stories stops the fleet and cuts the power at once, and a search of that story failed in the same way whenever the cut took 1.1 to 2 s with stopped clocks.

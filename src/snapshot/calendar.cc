@@ -38,6 +38,7 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
     if (const std::optional<SendersClock::Reading> senders = senders_.reading()) {
       reply.set_senders_unix_ms(boot_ms() + senders->offset_ms);
       reply.set_senders_silent_ms(to_ms(scope_.now() - senders->heard));
+      reply.set_senders_are_few(senders->is_of_few);
     }
     call.reply(reply);
   });
@@ -82,7 +83,13 @@ std::optional<int64_t> Calendar::senders_lead_ms(Moment now) const {
   const std::lock_guard lock{mutex_};
   std::vector<SendersClock::Reading> readings = peers_senders_;
   if (const std::optional<SendersClock::Reading> own = senders_.reading()) readings.push_back(*own);
-  const std::optional<int64_t> offset_ms = senders_offset_ms(readings);
+  // A phone or two show no lost time, or one rejected probe at an idle node would make all other fixes late.
+  int64_t most_of_few_ms = INT64_MAX;
+  const std::optional<Timekeeper::Run> run = timekeeper_.run();
+  const std::optional<int64_t> known_ms = timekeeper_.senders_lead_ms();
+  if (run && known_ms && has_just_resumed(run->resumed, now.stamp))
+    most_of_few_ms = to_ms(now.stamp) - boot_ms() + std::max({timekeeper_.highest_lead_ms(), now.lead_ms(), *known_ms});
+  const std::optional<int64_t> offset_ms = senders_offset_ms(readings, most_of_few_ms);
   return offset_ms ? std::optional{boot_ms() + *offset_ms - to_ms(now.stamp)} : std::nullopt;
 }
 
@@ -191,8 +198,10 @@ void Calendar::ask(const std::string& url) {
     const bool may_agree = agreeing_ms >= sent_ms - 1 && agreeing_ms <= boot_ms() + 1;
     const int64_t read_ms = may_agree ? agreeing_ms : to_ms(sent.time_since_epoch() + round_trip / 2);
     Reading& reading = readings_[url] = {reply->unix_ms() - read_ms, sent};
-    if (reply->senders_unix_ms() != 0)
-      reading.senders = {reply->senders_unix_ms() - read_ms, sent - reply->senders_silent_ms() * 1ms};
+    if (reply->senders_unix_ms() != 0) {
+      reading.senders = {reply->senders_unix_ms() - read_ms, sent - reply->senders_silent_ms() * 1ms,
+                         reply->senders_are_few()};
+    }
     // A peer that gives no stamp follows the calendar, as this node then does too.
     const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
     if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {

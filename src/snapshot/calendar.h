@@ -51,8 +51,10 @@ class Calendar {
   };
   // Fails with `unavailable` in a node's first moments.
   Result<Now> now() const;
-  // Takes the times that a sample of new fixes have, or a vendor's file. It changes no reading of the calendar.
-  void note_senders(std::span<const int64_t> unix_ms) const { senders_.note(unix_ms, this->unix_ms(), scope_.now()); }
+  // Takes the times of a sample of so many new `fixes`, or a vendor's file. It changes no reading of the calendar.
+  void note_senders(std::span<const int64_t> unix_ms, int64_t fixes = SendersClock::kManyFixes) const {
+    senders_.note(unix_ms, fixes, this->unix_ms(), scope_.now());
+  }
   // How far the senders of any ingest node lead the cluster's time at that moment. Empty until any have been heard.
   std::optional<int64_t> senders_lead_ms(Moment now) const;
   // The moment by which to judge how late a fix is. It takes back a step back of the calendar as far as the senders'

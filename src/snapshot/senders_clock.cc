@@ -18,13 +18,16 @@ constexpr int64_t kLatestInMs = 10'000'000'000'000;
 
 }  // namespace
 
-void SendersClock::note(std::span<const int64_t> unix_ms, int64_t calendar_ms, Instant now) {
+void SendersClock::note(std::span<const int64_t> unix_ms, int64_t fixes, int64_t calendar_ms, Instant now) {
   if (unix_ms.empty()) return;
   const std::lock_guard lock{mutex_};
   if (now >= window_began_ + kSendersWindow) {
     both_ = std::exchange(present_, {});
+    fixes_in_both_ = std::exchange(fixes_in_present_, 0);
     window_began_ = now;
   }
+  fixes_in_both_ += fixes;
+  fixes_in_present_ += fixes;
   for (const int64_t sample : unix_ms) {
     if (sample < calendar_ms - kFarthestClockMs || sample > kLatestInMs) continue;
     const int64_t bounded = std::min(sample, calendar_ms + kFarthestClockMs);
@@ -42,19 +45,22 @@ std::optional<SendersClock::Reading> SendersClock::reading() const {
   int64_t reached = 0;
   for (const auto& [offset_ms, count] : both_) {
     reached += count;
-    if (4 * reached >= all) return Reading{offset_ms, heard_};
+    if (4 * reached >= all) return Reading{offset_ms, heard_, fixes_in_both_ < kManyFixes};
   }
   return std::nullopt;
 }
 
-std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings) {
+std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings, int64_t most_of_few_ms) {
   if (readings.empty()) return std::nullopt;
   const Instant last_heard = std::ranges::max(readings, {}, &SendersClock::Reading::heard).heard;
-  int64_t greatest_ms = INT64_MIN;
-  for (const auto& [offset_ms, heard] : readings) {
-    if (heard + kOutdatedAfter >= last_heard) greatest_ms = std::max(greatest_ms, offset_ms);
+  std::optional<int64_t> of_few_ms;
+  std::optional<int64_t> of_many_ms;
+  for (const auto& [offset_ms, heard, is_of_few] : readings) {
+    std::optional<int64_t>& greatest_ms = is_of_few ? of_few_ms : of_many_ms;
+    if (heard + kOutdatedAfter >= last_heard) greatest_ms = std::max(greatest_ms, std::optional{offset_ms});
   }
-  return greatest_ms;
+  if (of_few_ms && of_many_ms) of_few_ms = std::min(*of_few_ms, most_of_few_ms);
+  return std::max(of_few_ms, of_many_ms);
 }
 
 }  // namespace kestrel::snapshot

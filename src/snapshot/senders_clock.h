@@ -24,10 +24,15 @@ class SendersClock {
     int64_t offset_ms = 0;
     // This is when anything last arrived.
     Instant heard;
+    // Whether it rests on so few fixes that a phone or two may have sent them all.
+    bool is_of_few = false;
   };
 
-  // Takes the times of a sample of what has just arrived.
-  void note(std::span<const int64_t> unix_ms, int64_t calendar_ms, Instant now);
+  // No single phone sends so many fixes in half a minute.
+  static constexpr int64_t kManyFixes = 64;
+
+  // Takes the times of a sample of so many `fixes`, which have just arrived.
+  void note(std::span<const int64_t> unix_ms, int64_t fixes, int64_t calendar_ms, Instant now);
   // Empty until anything has arrived.
   std::optional<Reading> reading() const;
 
@@ -41,11 +46,14 @@ class SendersClock {
   // These counts cover the present window and the one before it.
   Counts both_;
   Counts present_;
+  int64_t fixes_in_both_ = 0;
+  int64_t fixes_in_present_ = 0;
 };
 
 // The greatest offset of several nodes. One whose senders fell silent over a minute before another's is left out, or a
-// single fast phone would count for ever at a node that is idle or lost.
-std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings);
+// single fast phone would count for ever at a node that is idle or lost. Beside a reading of many, one of few counts
+// only up to `most_of_few_ms`.
+std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings, int64_t most_of_few_ms);
 
 // Were the senders wrong, a right clock's fixes would look this late. They would then mark their place, but be kept.
 constexpr int64_t kMostTakenBackMs = to_ms(15min);

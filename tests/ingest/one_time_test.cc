@@ -225,6 +225,27 @@ TEST_P(OneTime, AGatewayThatWasFastAllAlongMakesNoFixLateAfterAPowerCut) {
   EXPECT_LT(to_seconds(world_.now() - claimed(Profile::kCar).value()), 20);
 }
 
+// All clocks but the phone's are right. The node that hears it gets no other probes.
+TEST_P(OneTime, AFastPhoneMakesNoFixLateAfterAllNodesHaveRestarted) {
+  Machine& idle = *cluster_.ingest[below(3)];
+  cluster_.cut_sender_from(idle);
+  world_.run_for(40s);
+  for (Machine* machine : cluster_.ingest) machine->kill();
+  world_.run_for(world_.between(1s, 20s));
+  for (Machine* machine : cluster_.ingest) machine->start();
+  world_.run_for(30s);
+  const Duration lead = world_.between(1min, below(2) == 0 ? 5min : 2h);
+  for (int fix = 0; fix < 20; ++fix) {
+    v1::PushProbesRequest request;
+    v1::Probe& probe = *request.add_probes();
+    probe.set_driver("fast");
+    probe.set_unix_ms(cluster_.query->unix_ms() + to_ms(lead));
+    net::call(*cluster_.query, idle.url(), client::kPushProbes, request, 5s, [](const auto&) {});
+    world_.run_for(2s);
+    ASSERT_LT(to_seconds(world_.now() - claimed(Profile::kCar).value()), 20) << "fix " << fix;
+  }
+}
+
 // The node that heard it gets no other probes, or is lost.
 TEST_P(OneTime, AFastPhoneThatHasGoneMakesNoFixLateThoughTheCalendarWasOnceCorrected) {
   Machine& idle = *cluster_.ingest[below(3)];
