@@ -25,4 +25,12 @@ By reading, a lost snapshot is still settled by any rescue of a later one. That 
 ## Seed 42018: the test's own operator
 
 The ledger's operator meant to accept a loss, but the node had just lost its majority, so the command made it the only member. The two others were then started unemptied while it was down, which the runbook forbids.
-They confirmed an override, and gave it up on meeting the later era. They could not have known of the salvage. The ledger now excuses just what such nodes confirm while they still take themselves for members.
+They confirmed an override, and gave it up on meeting the later era. They could not have known of the salvage. The promises now name that step of the runbook among their assumptions.
+
+The ledger's first excuse for this was too wide, as a second reader (a model) found. It took in nodes that had been emptied before the salvage, and a node that confirmed alone.
+It also outlasted a `members set` that timed out but took effect, so a real member's lost order could have passed.
+
+An order is now excused only if its node was one of several voters before the salvage, has kept its disk, and still has those voters and that era. The voters alone would not do, as `members set` can bring the same ones back.
+The test prints the count of such orders as `confirmed by given-up nodes`.
+
+At a4623a82, the seed has one such order, in `Ledger.AgreesInAllThatWasWitnessedWhenMachinesAreRestored`, and passes. Later changes have moved its timing, so it now has none in any of the five mixes.

@@ -73,6 +73,15 @@ class LedgerRun {
     bool may_be_lost = false;
   };
 
+  // The store that a node takes itself to be in. A salvage begins a new era, so the same voters do not make the same
+  // store again when they are added back.
+  struct Store {
+    bool operator==(const Store&) const = default;
+
+    store::Era era;
+    std::vector<std::string> voters;
+  };
+
   size_t size() const { return cluster_.ingest.size(); }
   Machine& machine(size_t node) { return *cluster_.ingest[node]; }
   size_t any_node() { return random_.below(size()); }
@@ -111,23 +120,26 @@ class LedgerRun {
     const std::string noted = last_noted();
     if (!cluster_.call(machine(node), client::kSetOverride, request)) return false;
     spdlog::info("ledger: {} confirmed {}", machine(node).url(), request.name());
-    const bool is_given_up = given_up_.contains(node) && std::ranges::count(voters_of(node), machine(node).url()) > 0;
-    ledger_.push_back({request.name(), last_noted() != noted, is_given_up});
+    const bool is_excused = given_up_.contains(node) && given_up_.at(node) == store_of(node);
+    if (is_excused) note("confirmed by given-up nodes");
+    ledger_.push_back({request.name(), last_noted() != noted, is_excused});
     ++counts_["confirmed"];
     return true;
   }
 
   // A call that timed out may have taken effect.
   bool salvage(size_t node) {
+    const Store before = store_of(node);
     const auto done = cluster_.call(machine(node), store::wire::kSalvage, {});
     if (!done && done.error().code == Code::kFailedPrecondition) return false;
     for (Entry& entry : ledger_) entry.may_be_lost = true;
     has_salvaged_ = true;
     spdlog::info("ledger: salvaged {}: {}", machine(node).url(), done.has_value());
     wait(3s);
-    if (done && voters_of(node).size() == 1) {
+    if (done && voters_of(node).size() == 1 && before.voters.size() > 1) {
       for (size_t other = 0; other < size(); ++other) {
-        if (voters_of(other).size() != 1) given_up_.insert(other);
+        const bool was_voter = std::ranges::count(before.voters, machine(other).url()) > 0;
+        if (was_voter && !cluster_.disks[other].contents().table.empty()) given_up_[other] = before;
       }
       given_up_.erase(node);
     }
@@ -281,6 +293,9 @@ class LedgerRun {
   std::vector<std::string> voters_of(size_t node) {
     return machine(node).is_up() ? SimulatedCluster::store_status(machine(node))->voters : std::vector<std::string>{};
   }
+  Store store_of(size_t node) {
+    return machine(node).is_up() ? Store{SimulatedCluster::store_status(machine(node))->era, voters_of(node)} : Store{};
+  }
   bool are_all_serving() {
     return std::ranges::all_of(cluster_.ingest, [](Machine* node) {
       return node->is_up() && SimulatedCluster::store_status(*node)->hears_all;
@@ -379,9 +394,9 @@ class LedgerRun {
   Random& random_ = world_.random();
   Machine& witness_ = cluster_.add_voting_query_node(/*keeps_folder=*/true);
   std::vector<Entry> ledger_;
-  // Those that a salvage has left out, and that were not emptied. If they are started against the runbook, and make a
-  // majority before they hear of it, what they confirm is given up too.
-  std::set<size_t> given_up_;
+  // The voters that a salvage has left out and that were not emptied, each with the store as it was before. If they are
+  // started against the runbook, and make a majority of that store, what they confirm in it is given up too.
+  std::map<size_t, Store> given_up_;
   int orders_ = 0;
   bool has_rivals_ = false;
   bool has_salvaged_ = false;
