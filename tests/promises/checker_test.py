@@ -554,6 +554,20 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(Story().step(100, 111, undated=True).change("push", **FAIL).broken(), set())
         self.assertEqual(Story().step(100, 111, [90] * 3).change("push", **FAIL).broken(), {"L1"})
 
+    def test_a_tour_may_start_off_by_its_age_only_if_a_stepped_node_can_have_timed_it(self):
+        def broken(stepped, called, depart=105_000, teams="one"):
+            story = Story().fault("step", 100, 130, routine=True, clocks={stepped: -5})
+            story.run["teams"] = teams
+            return story.change("tour", node=called, depart=depart).broken()
+
+        self.assertEqual(broken("q0", "q0"), set())
+        self.assertEqual(broken("q0", "q0", depart=102_000), {"A7"})
+        self.assertEqual(broken("q1", "q0"), {"A7"})
+        self.assertEqual(broken("q1", "q0", depart=110_000), set())
+        self.assertEqual(broken("i0", "i0"), {"A7"})
+        self.assertEqual(broken("q1", "i0"), set())
+        self.assertEqual(broken("q1", "q0", teams="several"), set())
+
     def test_an_override_may_lapse_only_while_the_median_clock_is_past_its_end(self):
         for leads, broken in ((0, 600, 1200), set()), ((-600, 0, 1200), {"O1"}), ([90] * 3, set()), ([20] * 3, {"O1"}):
             with self.subTest(leads=leads):

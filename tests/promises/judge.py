@@ -51,6 +51,7 @@ class State:
         self.faults = [f for f in faults if not f.routine]
         self.calm, self.seats_lapsed = not self.faults, seats_lapsed
         self.undated = any(f.undated for f in faults)
+        self.stepped = {node for f in faults for node, lead in (f.clocks or {}).items() if lead}
         self.loaded = any(f.load for f in faults)
         self.down = {node for f in faults for node in f.down or []}
         self.lost = {node for f in self.faults for node in f.down or []}

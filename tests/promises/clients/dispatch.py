@@ -18,11 +18,15 @@ def any_profile():
     return {"profile": random.choice(PROFILES) if WORLD.get("has_profiles") else "car"}
 
 
-def ask(roamer, method, body):
+def ask_any_node(roamer, method, body):
     """Records the reply for the rules that all answers meet. That of `Place` has no age, and so meets fewer."""
     node, r = roamer.call(method, body)
     note("placing" if method == "Place" else "dispatched", node, r, name="random", front=method.lower())
-    return r
+    return node, r
+
+
+def ask(roamer, method, body):
+    return ask_any_node(roamer, method, body)[1]
 
 
 def together(roamer, *calls):
@@ -118,7 +122,8 @@ def plan_tour(roamer):
     # With a heading, a start can be placed on another road than a stop is.
     for stop in request["points"][1:]:
         stop.pop("heading", None)
-    if not (r := ask(roamer, "Route", request)).ok:
+    node, r = ask_any_node(roamer, "Route", request)
+    if not r.ok:
         return
     points, legs, depart = request["points"], r.body["legs"], int(r.body.get("departUnixMs", 0))
     found = {key: [leg.get(key, 0) for leg in legs] for key in ("durationMs", "arrivalMs")}
@@ -135,7 +140,7 @@ def plan_tour(roamer):
     if results and all(x.id == r.id and "moved" not in x.body for x in (r, *results)):
         found["alone"] = [[x.body.get("durationMs", 0), x.snap.get("metric", "")] for x in results]
         found["is_plain"] = [is_plain(leg, x.body["legs"][0]) for leg, x in zip(legs, results)]
-    log("tour", t0=r.t0, t1=r.t1, of=r.id, age=r.age, **found, profile=request["profile"], request=request)
+    log("tour", node=node, t0=r.t0, t1=r.t1, of=r.id, age=r.age, **found, profile=request["profile"], request=request)
     yield r.body
 
 

@@ -41,9 +41,12 @@ def tours(judge):
                 judge.holds("G11", alone == [ms, metric], x, "a leg differs alone")
         if x.asked:
             judge.holds("G11", x.depart == x.asked, x, "it leaves at another time")
-        elif judge.at(x).calm:
+        elif (state := judge.at(x)).calm:
+            # A query node that holds every region times the tour itself. Other nodes may pass it on to any query node.
+            timers = {x.node} if x.node in state.query and not state.several else set(state.query)
             # A node can tell that its clock is wrong only by its snapshot, and so only beyond that one's age.
-            id, doubt = ("A7", 1 + x.age / 1000) if "step" in judge.at(x).kinds else ("G11", 1)
+            doubt = 1 + x.age / 1000 if timers & state.stepped else 1
+            id = "A7" if state.stepped else "G11"
             judge.holds(id, x.t0 - doubt <= x.depart / 1000 <= x.t1 + doubt, x, "it does not leave now")
 
 
