@@ -45,7 +45,7 @@ Two of those 3,000 tours still have no route where the single call has one, and 
 The single call starts from the point's own place, or from another arm. The first run's two tours were not kept, so they are taken to be of these kinds.
 
 About 2 tours in 1,000 are still faster than the plain route. In the three that were read, the vehicle turns round at a stop beside a closure. The plain route does not, as a waypoint keeps only the positions that a car can arrive at.
-The slower ones choose each arrival without regard to the next leg.
+The slower ones choose each arrival without regard to the next leg, or [leave a stop as a start would](bugs/tour-leaves-stop-as-a-start.md).
 
 Taking the calendar from the seals alone would make right clocks wrong whenever all owners are behind. So a clock that is slow by less than a snapshot's age still counts.
 

@@ -257,10 +257,30 @@ class ToursByOneWayLoop(TourTest):
         advice = self.call("Navigate", navigation(request, route))
         self.assertEqual((times(advice["current"]), times(advice["best"])), (times(route), times(route)))
 
-    def test_a_vehicle_that_is_shut_in_makes_its_stop_there_and_leaves_once_the_road_is_open(self):
+    def close_way_out(self):
         succeed("override", "close", "works", "--way", 4, "--from", CLOSES, "--for", "2h", "--url", self.url)
         way_out = {"points": [place(4, 3), EAST], "departUnixMs": CLOSES}
         wait_for("the closure", lambda: post(self.url, "Route", way_out)[0] == 404)
+
+    def test_verify_lets_only_a_vehicle_that_is_shut_in_make_a_stop_that_is(self):
+        def verdict_on_stop_inside(start):
+            """The answer is the next day's, when nothing is closed, with this day's dates."""
+            points, leaves = (start, dwelling(place(6, 3), 60), EAST), OPENS - 30 * MINUTE
+            request, true = self.verified(*points, departUnixMs=leaves)
+            _, forged = self.verified(*points, departUnixMs=leaves + 24 * 60 * MINUTE)
+            forged |= {key: true[key] for key in ("departUnixMs", "snapshot")}
+            for leg, dated in zip(forged["legs"], true["legs"]):
+                leg["metric"] = dated["metric"]
+            return self.verdict((request, forged))
+
+        self.close_way_out()
+        self.assertEqual(verdict_on_stop_inside(place(3, 3))["different"], 0)
+        needless = verdict_on_stop_inside(WEST)
+        self.assertEqual(needless["different"], 1)
+        self.assertIn("the leg from points[0]", needless["differences"][0])
+
+    def test_a_vehicle_that_is_shut_in_makes_its_stop_there_and_leaves_once_the_road_is_open(self):
+        self.close_way_out()
         start, inside = place(3, 3), dwelling(place(6, 3), 60)
         for points in (start, inside, EAST), (WEST, dwelling(start, 60), inside | {"dwellMs": 120 * MINUTE}, EAST):
             # The first is shut in from the start, and the second while it makes its first stop.
