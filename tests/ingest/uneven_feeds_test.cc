@@ -2,6 +2,7 @@
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -477,6 +478,46 @@ TEST_P(AlwaysLateFeed, ShowsFromItsStartBesideATwentiethThatIsPrompt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, AlwaysLateFeed, testing::Values(700, 900, 1500, 3400), testing::PrintToStringParamName());
+
+// A feed of 2,000 cars is late from its start. The parameter is by how many seconds.
+class YoungLateFeed : public FedTowns, public testing::WithParamInterface<int> {
+ protected:
+  // The least age in that time, if eight more phones have clocks that are 80 s fast, and eight 100 s slow.
+  double least_age_s_with_wrong_clocks(Duration duration) {
+    const int late_s = GetParam();
+    // The two groups take turns at one mark. The slow ones' trips outlast the test, and give them ids of their own.
+    const Fleet fast{.cars = 8, .late_s = late_s - 80, .fix_every_s = 1};
+    const Fleet slow{.cars = 8, .late_s = late_s + 100, .trip_s = 3600, .fix_every_s = 1};
+    double least_s = kUnknown;
+    for (; duration > 0s; duration -= 1s) {
+      fleets_ = {{'D', second_ % 2 == 0 ? slow : fast}, {'E', {.cars = 2000, .late_s = late_s}}};
+      run_for(1s);
+      if (second_ % 5 == 0) least_s = std::min(least_s, age_s('E'));
+    }
+    return least_s;
+  }
+};
+
+TEST_P(YoungLateFeed, IsThatOldIfAllClocksAreRight) {
+  fleets_ = {{'E', {.cars = 2000, .late_s = GetParam()}}};
+  EXPECT_NEAR(ages_during(5min, 'E').first, GetParam(), 1);
+}
+
+TEST_P(YoungLateFeed, IsNotHiddenByAFewWrongClocks) {
+  // Every age beyond ten minutes is marked.
+  const int right_s = std::min(GetParam(), 601);
+  least_age_s_with_wrong_clocks(40s);
+  test::expect_known_bug("young-late-feed-looks-prompt", least_age_s_with_wrong_clocks(140s) >= right_s);
+  EXPECT_GE(least_age_s_with_wrong_clocks(5min), right_s);
+}
+
+TEST_P(YoungLateFeed, IsNotHiddenByThemIfItsUsualDriversAreSet) {
+  usual_ = {{.drivers = 2000}};
+  take_over();
+  EXPECT_GE(least_age_s_with_wrong_clocks(5min), std::min(GetParam(), 601));
+}
+
+INSTANTIATE_TEST_SUITE_P(, YoungLateFeed, testing::Values(100, 640), testing::PrintToStringParamName());
 
 TEST_F(LateFeed, IsNotHiddenByOnePromptPhoneWhoeverOwnsIt) {
   fleets_ = {{'D', {1}}, {'E', {.cars = 60, .late_s = 700, .sends_every_s = 10}}};
