@@ -40,7 +40,7 @@ A new team's members are dealt runs of ids, which are neighbours on the map. A n
 | The busiest node over the mean, in the 17 clusters that are half busy or more: median; worst | 1.11; 1.36 | 1.11; 1.20 |
 | Runs of ids on nine nodes that start one by one; after one's restart | 84; 69 | At most 12; 15 |
 
-**So the old rules nearly rested in simulation too.** The platform's downtown moves every minute, and that run's rates and nodes changed often, so part of its changes were due. [The third run](where-the-time-goes.md#the-third-run) has the figure on real nodes.
+**So the old rules nearly rested in simulation too.** The platform's downtown moves every minute, and that run's rates and nodes changed often, so part of its changes were due. In [the third run](where-the-time-goes.md#the-third-run), with a downtown that moved, nine nodes made 5 changes a minute and dropped nothing in 340 s. No steady load was run on real nodes.
 
 ## Wrong guesses
 
@@ -52,3 +52,4 @@ A new team's members are dealt runs of ids, which are neighbours on the map. A n
 ## Why the period did not grow
 
 The leader rested 13 times in the 25 minutes of that run that were kept, and its log did not say why not more often. It now gives the reason, once a minute for each.
+In the third run it named regions that were changing owners, after each of which no rest follows for 20 s, and searches for orders that took over a second. Both come from traffic machines that are nearly full. Neither has been mended.

@@ -216,4 +216,113 @@ The last two runs could not be ranked, so this one begins with a short step of a
 
 ## The third run
 
-It is under way.
+**The 96 cores carry 30% of the load, with misses at every target, and a quarter through a zone's loss. They keep no promise of age through a rolling restart or a power cut.
+With 30 query machines, 264 cores in all, the whole load was answered, but that step does not show that it is carried.** Every figure is from one run, and every step was sent all 2 M probes. The 30% lasted under six minutes, and the rest of the 30 minutes had a quarter. It all took 260 core-hours.
+
+These machines were the noisiest yet. Their hosts took 9% to 16% of the query machines' time, a quarter of the callers', and up to 73% of one caller's. The bare echo's p99 was 37 ms in the median 10 s.
+A caller that gets no core fails its own calls. So a second count is given, of the windows of 10 s in which a caller's own lateness was under 10 ms at p99. It is called *punctual*, and it flatters the cluster where a burst delayed both.
+The callers now keep to HAProxy's budget of tries and gRPC's throttle. Traffic nodes had `--whole-map-size 20GiB`, so that they shared the ingest nodes' map file.
+
+| Program | Query machines | Share | Seconds | Their cores | Matching median; p99 in the median window, ms | Single matching calls that failed; of the punctual | Trips and routes that failed |
+|---|---|---|---|---|---|---|---|
+| a4623a82 | 9 | 20% | 70 | 27 | 12; 90 | 1 in 4,500; 1 in 4,700 | 84 |
+| a4623a82 | 9 | 35% | 60 | 39 | 195; over 1% failed | **39%; 39%** | **98%** |
+| 407013a0 | 9 | 20% | 30 | 26 | 11; 82 | 1 in 9,200; the same | None |
+| 407013a0 | 9 | 35% | 130 | 41 | 15; 114 | 1 in 750; 1 in 2,000 | 0.8% |
+| **c99cd89e** | **9** | **30%** | **340** | **34** | **11; 80** | **1 in 310; 1 in 4,800** | **1.2%** |
+| c99cd89e | 9, after its faults | 35% | 70 | 42 | 17; 108 | 1 in 210; the same | 0.5% |
+| c99cd89e | 9, after its faults | 45% | 60 | 51 | 36; 296 | 1.1%; 0.6%. And 16% of `Place` | 4.5% |
+| 407013a0 | 30, with six callers | Half, 75% and all | 320 | 71 to 124 | | The callers were the limit | |
+| 407013a0 | 30, with 13 callers | All | 100 | 124 | 13; 93 | 1.4%; 1 in 10,400 | 1.4% |
+
+c99cd89e has the code of the stage's end. **On the same machines, a4623a82 collapsed at 35%, and the new program did not.** At 20% they are alike. That ranking favours the old one:
+its traffic nodes filled their disks with parts of the map, so all pushes were refused, and it had little to stage. In its collapse it had 27.5 GB on a node and 136,000 major faults a second. The new one had 21.5 GB and 5.
+
+On 30 machines, 99% of the failed matching calls were those of callers that were themselves late, and a quarter of all calls were such. The nodes formed nine teams, and staging took 34 cores. The step was too short and its callers too weak to say more.
+By its cores, 30 machines are 52% busy at the whole load, as nine are at a third of it. A zone's loss was not tried there.
+
+### The time beside the limit
+
+| At 30%, for 340 s | Measured | The limit, counted as before | Target |
+|---|---|---|---|
+| A matching call: median; p99 | 11; 164 ms | 3.5; 37 ms | Bare + 5 ms: **missed** |
+| A round's batch at p99 | 748 ms | 19 ms | 100 ms: **missed** |
+| A snapshot, until it answers | 8.5 s | 1.6 s | |
+| The oldest answer | 36 s | | 30 s: **missed** |
+| Query cores for calls; for staging | 25; 9.0 | 2.4 | Staging 3: **missed** |
+
+| Single matching call, ms | Median | p90 | p99 | Last | Mean up to p90 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|
+| The caller's own lateness | 0.19 | 2.2 | 23 | 335 | 0.65 | 36 |
+| Earlier tries | 0 | 0 | 83 | 284 | 0 | 114 |
+| Network, and the caller's reading | 6.5 | 27 | 75 | 420 | 8.5 | 81 |
+| The node's queue | 0.03 | 0.12 | 17 | 69 | 0.31 | 1.7 |
+| Work | 0.11 | 0.67 | 3.3 | 115 | 0.32 | 1.9 |
+| Hop, which 50% took | 0 | 13 | 38 | 166 | 3.7 | 6.7 |
+| **All** | **11** | **45** | **164** | 575 | 13 | 241 |
+| A batch of a round | 184 | 397 | 748 | 2,741 | 175 | 916 |
+
+**Why the last were last: a slower machine.** One caller, whose host took half of its time, sent 14% of the calls and 78% of the slowest 1%. Work is 2% of a usual call, and the network and the hop are 90%.
+
+| Seconds from the round's start, in the median snapshot | Half of the machines | 90% | The last | The last, at worst | The last was |
+|---|---|---|---|---|---|
+| Sealed | 3.1 | 4.0 | 4.0 | 5.5 | The machine whose host took most, in 45% of rounds |
+| Committed | 3.6 | 3.7 | 3.7 | 5.5 | One machine in 81% |
+| Staged | 8.5 | 8.6 | 8.6 | 14 | One of three, in 79% |
+| Switched | 8.5 | 8.5 | 8.5 | 14 | Any |
+
+| Cores | Nine query machines, of 72 | Three ingest and traffic machines, of 24 |
+|---|---|---|
+| The nodes, with their time in the kernel | 34: serving 14, batches 6.3, `Place` and matrices 3.7, staging 9.0 | 14: owners 4.8, work that yields, such as followers, 6.0, ingest 2.3 |
+| Sending: the tunnel | 7.5, for 280 MB a second | 1.7, for 260 MB |
+| Waiting for a disk | None, for 1 page of the map a second | 0.2, for 300 |
+| Taken by the host | 6.6 | 3.0 |
+| Idle | 22 | 5.2 |
+| Threads that were ready, and waited for a core | Serving 9.6, batches 12, `Place` 8.1, staging 16 | Owners 8.2, followers 13, ingest 5.3 |
+
+The second run's other findings: a query node fetched 8 to 10 GB of the map for 10 to 13, and wrote it once. In those 340 s nodes took 32 regions and dropped none, while the downtown moved five times. That is 5 changes a minute for 10 to 36, and 4.3 copies of the map.
+**The period still seldom grows:** 3 of about 63 rounds had a whole rest. The log's reasons were regions that changed owners, and once a search for orders that took over a second, with no order in the store. Other rests ended with no reason, which leaves a late look for orders.
+
+### Its faults
+
+These were at a quarter of the load, in one run of 30 minutes. No answer went back. None of 2,558 sampled matching calls differed from Dijkstra's, nor of 503 other calls. The checker was behind, and was ended before its verdict, so the last minutes were not checked.
+In the other steps of the new program none of 2,256 differed. Of those, 1,630 matching calls had 81,500 distances and 14,650 drivers with a `via`. All matching calls that were checked came from one strip of the map.
+**The jam's time is again unknown.** Both jams were ordered from shards that had no drivers at that road, so no fix showed them.
+
+| Fault | Result | In the second run, at a fifth |
+|---|---|---|
+| The ingest and traffic nodes restart, a machine each minute | **40% of pushes were refused for six minutes, and ages reached 143 s.** 0.7% of matching calls failed, and 1 in 18,000 of the punctual. See below | Not tried so |
+| The query nodes restart, one each 35 s | Each took 27 to 64 s, so two were often away. In the half that followed the row above, 1 in 2,700 failed | 10%, a zone at a time |
+| A zone is cut off for 70 s | 1 in 730 failed, and 1 in 2,400 of the punctual. **No push was refused,** and ages reached 64 s | 11%; refused for two minutes; 203 s |
+| A second caller offers 0.4 continents for 40 s | **1.2% of the first one's failed,** and 12% of its `Place`. Rounds took up to 9 s | 17% |
+| Every node stalls for 1 s | 5,500 failed. Of the 109 sampled, 108 ended within 2 s of its end | 5,200 |
+| A host takes half of a traffic machine for a minute, unplanned | Its regions went to the two others, with no follower. **Pushes were refused for 40 s, and ages reached 118 s** | |
+| All twelve machines lose power, and start again at once | Ingest and traffic nodes were ready in 11 to 15 s, and **query nodes in 32 to 58 s,** for a target of 20. **Matching calls failed in numbers for 80 s, answers were degraded for two minutes, and ages reached 220 s.** Pushes were refused on and off for as long. Only two of the three stores lost their unsynced writes | Not run |
+
+Two faults of the method made the first row worse. The restarts went by the clock, and an ingest node took 47 and 80 s to catch up, so the store lacked a majority for 20 s.
+And each store had a disk of 7.8 GB. The third node filled it while catching up, although it needs 4.6 in calm, and started again every second until it was emptied and given a larger one. Its traffic node was not restarted.
+But pushes were refused from before the second node stopped, each traffic node took 53 s to stop, and regions then took up to 90 s to restore and catch up.
+
+### A map switch
+
+Twelve other such machines served 50 M segments, at 30% of the platform's calls and 42% of its probes. The next map had 2% of its ways changed. An ingest machine's disk had 5.5 GB left, so 60 M might just have fitted.
+
+| | Measured | Target |
+|---|---|---|
+| Staging the file of 5.9 GB | 248 s | |
+| The switch | **237 s, and it ended only 75 s after the load had.** Regions of the next map took 20 to 60 s to restore, and at least two changed owners and began again | 60 s |
+| Traffic nodes: cores; the most memory | 5.0 to 14; 9.0 to 16.1 GB | A quarter more memory |
+| Matching calls that failed under it | 326 of 1.25 M, all from late callers. None before it, of 1.9 M | None |
+| The oldest answer | 29 s | 30 s |
+
+So no call was made under the new map. Each of those query nodes held the whole map, and the same 30% of calls took 14 cores besides staging, where 120 M in teams of three takes 25.
+
+### What stands in the way
+
+1. **Three traffic machines have no room.** They are 80% busy in calm, the map's pages and their state fill their memory, and at three looks after faults only 4 to 8 of 31 regions had followers. Every long miss of age came from them. More machines for them were not tried.
+2. **A split map costs nearly twice as much a call,** and half of the calls take a hop. A node for the whole 120 M would need about 48 GB.
+3. **Staging takes 9 cores for a target of 3,** as the period stays at 5 s, and by the profile a quarter of a node.
+4. **These hosts hide the tail.** The bare p99 alone is seven times the allowance, so the targets for latency and failed calls need quiet machines to be judged.
+
+Two wrong guesses. Zeroing pages was 7% to 12% of a query node in the first profile, but that was its first labels, and later it was under 1%.
+And 17 query nodes began to download the whole map at their start. They had asked a traffic node that held it whole, and so had no index. That has been mended.
