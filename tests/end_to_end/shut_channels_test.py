@@ -46,20 +46,28 @@ class Tap(socketserver.ThreadingTCPServer):
             sink.shutdown(socket.SHUT_WR)
 
 
-def call_by_python(address, request, is_over):
-    """Gives the codes seen until it is over, and the code of one more call."""
+def call_by_python(address, request, is_over, resting, may_call_again):
+    """Gives the codes seen until it is over, and the code of one more call after a rest."""
     codes = set()
     with grpc.insecure_channel(address) as channel:
         route = channel.unary_unary(ROUTE)
         while not is_over.is_set():
             codes |= {call.code().name for call in [route.future(request, timeout=0.3) for _ in range(50)]}
+        resting.release()
+        may_call_again.wait()
+        # A resting client reads nothing, and 1.51 never sends a call that it queued before it read of the opening.
+        codes.add(route.future(request, timeout=0.3).code().name)
         return codes, route.future(request, timeout=PATIENCE_S).code().name
 
 
-def call_by_node_js(address, request, is_over):
+def call_by_node_js(address, request, is_over, resting, may_call_again):
     words = ["node", Path(__file__).with_name("grpc_flood.js"), address, ROUTE, request.hex()]
-    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as caller:
         is_over.wait()
+        caller.stdin.write(b"\n")
+        caller.stdout.readline()
+        resting.release()
+        may_call_again.wait()
         return json.loads(caller.communicate()[0])
 
 
@@ -93,14 +101,17 @@ class ShutChannels(ClusterTest):
         wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0] == 200)
         request = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, self.middles[0]["lon"], 17, self.middles[0]["lat"]))
         pool, is_over, is_eased = self.enterContext(ThreadPoolExecutor(4)), threading.Event(), threading.Event()
+        resting, may_call_again = threading.Semaphore(0), threading.Event()
+        signals = is_over, resting, may_call_again
+        self.addCleanup(may_call_again.set)
         self.addCleanup(is_eased.set)
         self.addCleanup(is_over.set)
 
         load = pool.submit(overload, self.url, self.middles[:2] * 4, is_eased)
         callers = {
-            "Python": pool.submit(call_by_python, taps["Python"].address, request, is_over),
-            "Node.js": pool.submit(call_by_node_js, taps["Node.js"].address, request, is_over),
-            "HAProxy": pool.submit(call_by_python, urlsplit(urls["grpc"]).netloc, request, is_over),
+            "Python": pool.submit(call_by_python, taps["Python"].address, request, *signals),
+            "Node.js": pool.submit(call_by_node_js, taps["Node.js"].address, request, *signals),
+            "HAProxy": pool.submit(call_by_python, urlsplit(urls["grpc"]).netloc, request, *signals),
         }
         wait_for("each caller to be shut twice", lambda: all(tap.shuts >= 2 for tap in taps.values()))
         is_eased.set()
@@ -108,6 +119,11 @@ class ShutChannels(ClusterTest):
         large = {"sources": self.middles[:1] * 20, "targets": self.middles[:1] * 20}
         wait_for("the overload to end", lambda: post(self.url, "Matrix", large)[0] == 200)
         is_over.set()
+        # Their 150 calls in flight overload a node anew if it stalls, so the last calls are made with no others.
+        for _ in callers:
+            self.assertTrue(resting.acquire(timeout=PATIENCE_S))
+        wait_for("the node to be calm", lambda: post(self.url, "Matrix", large)[0] == 200)
+        may_call_again.set()
 
         for name, caller in callers.items():
             with self.subTest(name):
