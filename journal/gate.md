@@ -109,5 +109,7 @@ Testers found these after the redesigns. The known issues have each that is stil
 | With no anchors, [a second fork excused an override that the first had lost](bugs/ledger-later-fork-excuses-lost-order.md) | Fixed |
 | A tour's stop dodged a banned turn, and a query node's wrong clock picked its slots | [Fixed](tours.md) |
 | [A narrow link made ages 0.1 s too low](bugs/narrow-link-slows-calendar.md) | Fixed |
+| [A few wrong clocks make a new, late feed look prompt](bugs/young-late-feed-looks-prompt.md) | **Open, and new since 0.10.0.** `--usual-drivers` prevents it |
+| [A tour leaves a stop as a start would](bugs/tour-leaves-stop-as-a-start.md) | **Open** |
 | With a good heading, a trail misplaces more drivers than a lone fix on random walks that often turn at dead ends | [Traced and mended](place.md#a-trail-against-a-lone-fix). What is left, 0.7% against 0.5%, is an estimate's error, and 0.10.0 had 1.2% |
 | After a phone's clock is put back, `previousHint` places by lone fixes for as long | [Fixed](place.md#what-a-tester-found) |
