@@ -17,5 +17,5 @@ With those stalls, the Python client's last call also hung, in up to half of the
 
 **Not tried.** Other versions of gRPC, and whether any frame from the node would wake it.
 
-**The test** now ends its floods and waits for calm before the last calls, and the Python callers first make one short call. So it no longer shows that the very first call after an overload succeeds from Python.
-Where the stalls went on through those last calls, none of 8 runs hung, but 3 were still refused, as is right for a node that gets no CPU.
+**The test** now ends its floods and waits for calm before the last calls. Only if a stall has shut Python's channel again does that caller first make one short call, so this bug has no test.
+A first version made that call always, which a second reader found less strict. With it, and stalls that went on through the last calls, none of 8 runs hung, but 3 were still refused, as is right for a node that gets no CPU.

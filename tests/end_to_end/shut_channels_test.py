@@ -46,7 +46,7 @@ class Tap(socketserver.ThreadingTCPServer):
             sink.shutdown(socket.SHUT_WR)
 
 
-def call_by_python(address, request, is_over, resting, may_call_again):
+def call_by_python(address, request, is_over, resting, may_call_again, was_shut_again=None):
     """Gives the codes seen until it is over, and the code of one more call after a rest."""
     codes = set()
     with grpc.insecure_channel(address) as channel:
@@ -56,7 +56,8 @@ def call_by_python(address, request, is_over, resting, may_call_again):
         resting.release()
         may_call_again.wait()
         # A resting client reads nothing, and 1.51 never sends a call that it queued before it read of the opening.
-        codes.add(route.future(request, timeout=0.3).code().name)
+        if was_shut_again and was_shut_again.is_set():
+            codes.add(route.future(request, timeout=0.3).code().name)
         return codes, route.future(request, timeout=PATIENCE_S).code().name
 
 
@@ -101,7 +102,7 @@ class ShutChannels(ClusterTest):
         wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0] == 200)
         request = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, self.middles[0]["lon"], 17, self.middles[0]["lat"]))
         pool, is_over, is_eased = self.enterContext(ThreadPoolExecutor(4)), threading.Event(), threading.Event()
-        resting, may_call_again = threading.Semaphore(0), threading.Event()
+        resting, may_call_again, was_shut_again = threading.Semaphore(0), threading.Event(), threading.Event()
         signals = is_over, resting, may_call_again
         self.addCleanup(may_call_again.set)
         self.addCleanup(is_eased.set)
@@ -109,7 +110,7 @@ class ShutChannels(ClusterTest):
 
         load = pool.submit(overload, self.url, self.middles[:2] * 4, is_eased)
         callers = {
-            "Python": pool.submit(call_by_python, taps["Python"].address, request, *signals),
+            "Python": pool.submit(call_by_python, taps["Python"].address, request, *signals, was_shut_again),
             "Node.js": pool.submit(call_by_node_js, taps["Node.js"].address, request, *signals),
             "HAProxy": pool.submit(call_by_python, urlsplit(urls["grpc"]).netloc, request, *signals),
         }
@@ -118,11 +119,14 @@ class ShutChannels(ClusterTest):
         load.result()
         large = {"sources": self.middles[:1] * 20, "targets": self.middles[:1] * 20}
         wait_for("the overload to end", lambda: post(self.url, "Matrix", large)[0] == 200)
+        shuts = taps["Python"].shuts
         is_over.set()
         # Their 150 calls in flight overload a node anew if it stalls, so the last calls are made with no others.
         for _ in callers:
             self.assertTrue(resting.acquire(timeout=PATIENCE_S))
         wait_for("the node to be calm", lambda: post(self.url, "Matrix", large)[0] == 200)
+        if taps["Python"].shuts > shuts:
+            was_shut_again.set()
         may_call_again.set()
 
         for name, caller in callers.items():
