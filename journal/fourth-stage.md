@@ -47,6 +47,12 @@ With `progress`, none of 96,047 clean calls was over 120 m wrong, but **6.9 in 1
 
 The figures in [the docs](../docs/measurements.md#real-trips) are from one run of a4623a82, on the fares of [the first design](week.md#real-cabs). Free flow is the same command with one probe.
 
+## The last check of the promises
+
+It ran on 975e6799, after which only tests and documents changed, with strict timing on 32 cores. Beside it ran only a few short tests, in the idle class. **No promise broke** in the four runs of `check-all 93000`, nor in nine others:
+narrow links, a dispatcher's calls, maps in parts, greedy and retrying callers, clock steps, no anchors, the longer period, restored volumes and old weeks. Two of the checker's rules had been replaced since `check-all` last ran, as told below.
+The run with narrow links passed, though [its push fault](bugs/push-stays-on-narrow-link.md) is not mended.
+
 ## The targets of the release
 
 | Part | Holds | Does not |
