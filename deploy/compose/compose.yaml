@@ -2,7 +2,7 @@
 name: kestrel
 
 x-kestrel: &kestrel
-  image: kestrel:0.11.0
+  image: kestrel:0.11.1
   pull_policy: never
   volumes: [data:/data]
 

@@ -6,9 +6,9 @@
 
 namespace kestrel {
 
-// 0 is release 0.8.0 and those before it. 1 is 0.9.0, 2 is 0.10.0, and 3 is 0.11.0.
+// 0 is release 0.8.0 and those before it. 1 is 0.9.0, 2 is 0.10.0, 3 is 0.11.0, and 4 is 0.11.1.
 using FeatureLevel = uint32_t;
 
-constexpr FeatureLevel kOwnFeatureLevel = 3;
+constexpr FeatureLevel kOwnFeatureLevel = 4;
 
 }  // namespace kestrel

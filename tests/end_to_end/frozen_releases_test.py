@@ -17,7 +17,7 @@ from harness import LOCAL_SECRET, command, free_ports, get, post, run, succeed, 
 from layered_town import PROFILES, hash_exports
 from upgrade_test import OldCluster
 
-LEVEL = 3
+LEVEL = 4
 
 
 class Of0_10_0(OldCluster):

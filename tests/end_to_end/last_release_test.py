@@ -136,7 +136,7 @@ class SameWeights(unittest.TestCase):
         self.assert_nodes_agree(["query-0", "query-1"])
         self.assert_wild_fixes_count_alike(["query-0", "query-1"])
         self.assertEqual(self.exports(KESTREL, snapshot), self.exports(OLD, snapshot))
-        self.assertEqual((self.status()["level"], self.cluster.crashes), (two_releases_test.LEVEL - 1, []))
+        self.assertEqual((self.status()["level"], self.cluster.crashes), (two_releases_test.OLD_LEVEL, []))
 
     def test_its_stopped_folders_open_with_their_snapshots_overrides_and_week(self):
         self.began = time.time()

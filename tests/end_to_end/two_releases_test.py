@@ -22,7 +22,8 @@ from harness import KESTREL, PATIENCE_S, ClusterTest, command, get, post, run, s
 OLD = os.environ.get("KESTREL_LAST_RELEASE", str(Path(KESTREL).parents[1] / "last-release/kestrel"))
 # How long the leader waits before it raises the level, and two snapshots.
 SETTLING_S = 10 + 2 * 2
-LEVEL = 3
+OLD_LEVEL = 2
+LEVEL = 4
 
 
 @unittest.skipUnless(Path(OLD).exists(), "the last release has not been built")
@@ -94,7 +95,7 @@ class TwoReleases(ClusterTest):
             if node != last:
                 self.upgrade(node)
         time.sleep(SETTLING_S)
-        waiting = f"level {LEVEL - 1}, until these are upgraded: {last['name']}\n"
+        waiting = f"level {OLD_LEVEL}, until these are upgraded: {last['name']}\n"
         self.assertIn(waiting, succeed("status", "--url", self.url))
         with_layouts = self.folder / "next.map"
         succeed("map", "build", self.osm, "--out", with_layouts)

@@ -314,14 +314,14 @@ TEST_P(OneTime, AVendorGoesOnDatingItsPlacesIfTheirOwnersOutliveEveryIngestNode)
 // The cluster is still at the last release's level, where all that is stored is dated by the calendar.
 class OneTimeInAnUpgrade : public OneTime {
  protected:
-  OneTimeInAnUpgrade() : OneTime(kOwnFeatureLevel - 1) {
+  OneTimeInAnUpgrade() : OneTime(snapshot::kClusterTimeLevel - 1) {
     cluster_.assign(cluster_.traffic);
     cluster_.place_both_maps(true);
     watch(30s);
   }
 
   void end_upgrade() {
-    ASSERT_EQ(snapshot::level_of(cluster_.newest()->manifest), kOwnFeatureLevel - 1);
+    ASSERT_EQ(snapshot::level_of(cluster_.newest()->manifest), snapshot::kClusterTimeLevel - 1);
     cluster_.level = kOwnFeatureLevel;
     for (const std::vector<Machine*>& role : {cluster_.ingest, cluster_.traffic}) {
       for (Machine* machine : role) {

@@ -484,7 +484,7 @@ TEST_F(Placing, AnOwnerPlansDetoursAtEveryLevelThatItSealsFor) {
   way({{0, 400}, {500, 400}, {500, 0}}, tag("access", "destination"));
   way({{500, 0}, {1000, 0}});
   ingest::BarrierKeeper keeper{build(), RegionId{0}};
-  for (const FeatureLevel level : {kOwnFeatureLevel - 1, kOwnFeatureLevel}) {
+  for (const FeatureLevel level : {FeatureLevel{2}, kOwnFeatureLevel}) {
     keeper.update({}, kJuly2019Ms, level);
     EXPECT_FALSE(keeper.barriers()->approaches.empty()) << "level " << level;
   }

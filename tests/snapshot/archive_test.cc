@@ -126,7 +126,7 @@ TEST_F(Archive, KeepsWaitsAndBarriersAsTheyComeAndGo) {
 TEST_F(Archive, KeepsTheRuleThatEachSnapshotsAnswersPlacedPointsBy) {
   const map::Map map = value_or_fail(writer_.keep_map(served_));
   for (const auto& [manifest_version, placing] :
-       {std::pair{1U, 1}, {2U, 2}, {3U, 2}, {4U, 3}, {5U, 4}, {6U, 5}, {kManifestVersion, 6}}) {
+       {std::pair{1U, 1}, {2U, 2}, {3U, 2}, {4U, 3}, {5U, 4}, {6U, 5}, {7U, 6}, {kManifestVersion, 7}}) {
     const auto snapshot = std::make_shared<Snapshot>();
     snapshot->manifest.set_id(next_id(0, kMorningMs + manifest_version, 1));
     snapshot->manifest.set_version(manifest_version);

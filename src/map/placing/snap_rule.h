@@ -30,14 +30,18 @@ struct SnapRule {
   // shorter than this count as one.
   float junction_m = 0;
   // This is the version of placing as a whole. A snapshot's answers keep to the version that it was published under.
-  // Version 6 comes with feature level 3.
-  uint32_t version = 6;
+  // Version 6 comes with feature level 3, and version 7 with level 4.
+  uint32_t version = 7;
 };
 
 inline constexpr SnapRule kSnapRule{
     .moving = {.ferry_m = 100, .tunnel_m = 5},
     .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
     .junction_m = 6};
+
+// This is the rule of release 0.11.0.
+inline constexpr SnapRule kSixthSnapRule{
+    .moving = kSnapRule.moving, .standing = kSnapRule.standing, .junction_m = kSnapRule.junction_m, .version = 6};
 
 // The rule of release 0.10.0. It can move a point from a street that joins nothing onto a motorway.
 inline constexpr SnapRule kFifthSnapRule{
@@ -61,7 +65,8 @@ inline constexpr SnapRule kFirstSnapRule{
     .moving = {.tunnel_m = 5}, .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}, .version = 1};
 
 constexpr const SnapRule& snap_rule_of(uint32_t version) {
-  for (const SnapRule* rule : {&kFirstSnapRule, &kSecondSnapRule, &kThirdSnapRule, &kFourthSnapRule, &kFifthSnapRule}) {
+  for (const SnapRule* rule :
+       {&kFirstSnapRule, &kSecondSnapRule, &kThirdSnapRule, &kFourthSnapRule, &kFifthSnapRule, &kSixthSnapRule}) {
     if (rule->version == version) return *rule;
   }
   return kSnapRule;

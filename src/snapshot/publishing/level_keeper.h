@@ -13,9 +13,9 @@ namespace kestrel::snapshot {
 // That shuts older nodes out for good, so one that has only gone silent still counts.
 class LevelKeeper {
  public:
-  // Only the last release may share a cluster with this one. So the first snapshot that is made on an older store has
-  // that release's level, and no code writes or serves for the nodes of an earlier one.
-  static constexpr FeatureLevel kLeastLevel = kOwnFeatureLevel - 1;
+  // Only 0.10.0 and later releases may share a cluster with this one. So the first snapshot that is made on an older
+  // store has that release's level, and no code writes or serves for the nodes of an earlier one.
+  static constexpr FeatureLevel kLeastLevel = 2;
   // A node that only restarts or stalls, or that a new leader has not heard yet, is back within this time.
   static constexpr Duration kSettling = 10s;
   // For a node that went without stopping or being drained. `kestrel status` lists it for as long.
