@@ -14,7 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import KESTREL, free_ports, post, succeed, wait_for
+from harness import BROKEN_OFF, KESTREL, free_ports, post, succeed, wait_for
 from local_cluster import LocalCluster
 
 METRES_PER_DEGREE = 111_195
@@ -30,7 +30,7 @@ def call(cluster, method, body):
     headers = {"Authorization": f"Bearer {cluster.secret_file.read_text()}"}
     try:
         status, reply = post(cluster.nodes["query-0"].url, method, body, headers=headers)
-    except ConnectionError:
+    except BROKEN_OFF:
         return {}
     return reply if status == 200 else {}
 

@@ -27,6 +27,8 @@ state = tempfile.TemporaryDirectory(prefix="kestrel-state-")
 atexit.register(state.cleanup)
 os.environ["XDG_STATE_HOME"] = state.name
 LOCAL_SECRET = Path(state.name) / "kestrel/secret"
+# A node that is down, or that ends during a call or its handshake, raises any of these in its caller.
+BROKEN_OFF = (ConnectionError, http.client.IncompleteRead, ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)
 
 
 def command(*words):
@@ -94,7 +96,7 @@ def post(url, method, body, service="kestrel.v1.Kestrel", headers=None):
     with contextlib.closing(connect(url)) as connection:
         data = body if isinstance(body, bytes) else json.dumps(body).encode()
         # A node may refuse a body before it has all been sent.
-        with contextlib.suppress(ConnectionError):
+        with contextlib.suppress(*BROKEN_OFF):
             fields = {"Content-Type": "application/json", **(headers or {})}
             connection.request("POST", f"/{service}/{method}", data, fields)
         reply = connection.getresponse()
@@ -105,7 +107,7 @@ def get(url):
     """The status and the text of a page. The status is 0 if the server cannot be reached."""
     parts = urlsplit(url)
     with contextlib.closing(connect(url)) as connection:
-        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+        with contextlib.suppress(*BROKEN_OFF):
             connection.request("GET", f"{parts.path}?{parts.query}")
             reply = connection.getresponse()
             return reply.status, reply.read().decode()

@@ -9,7 +9,7 @@ import unittest
 from functools import partial
 from pathlib import Path
 
-from harness import KESTREL, free_ports, post, run, succeed, wait_for
+from harness import BROKEN_OFF, KESTREL, free_ports, post, run, succeed, wait_for
 from local_cluster import LocalCluster
 
 METRES_PER_DEGREE = 111_195
@@ -72,7 +72,7 @@ class History(unittest.TestCase):
         body = {"sources": [at(500)], "targets": [at(3500)], **fields}
         try:
             status, reply = post(self.cluster.nodes["query-0"].url, "Matrix", body, headers=headers)
-        except ConnectionError:
+        except BROKEN_OFF:
             return {}
         return reply if status == 200 else {}
 

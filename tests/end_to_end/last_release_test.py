@@ -14,7 +14,7 @@ from unittest import mock
 import backup_test
 import trip_slots_test
 import two_releases_test
-from harness import KESTREL, free_ports, post, succeed, wait_for
+from harness import BROKEN_OFF, KESTREL, free_ports, post, succeed, wait_for
 from layered_town import HOUR_S, PROBES_END_MS, LayeredTown, hash_exports, metrics_from
 from local_cluster import LocalCluster
 from trip_slots_test import BRIDGE, CLOSES, MINUTE, ON_THE_WAY_ROUND, WEST
@@ -60,7 +60,7 @@ class SameWeights(unittest.TestCase):
         headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
         try:
             status, reply = post(self.cluster.nodes[node].url, method, body, headers=headers)
-        except ConnectionError:
+        except BROKEN_OFF:
             return {}
         return reply if status == 200 else {}
 

@@ -8,7 +8,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import KESTREL, free_ports, post, succeed, wait_for
+from harness import BROKEN_OFF, KESTREL, free_ports, post, succeed, wait_for
 from local_cluster import PORTS_OF_NODE, LocalCluster
 
 SEAT_S = 60
@@ -44,7 +44,7 @@ class Voters(unittest.TestCase):
         headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
         try:
             status, reply = post(self.cluster.nodes[name].url, method, body, f"kestrel.{service}", headers)
-        except ConnectionError:
+        except BROKEN_OFF:
             return {}
         return reply if status == 200 else {}
 
