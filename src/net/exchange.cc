@@ -86,10 +86,12 @@ Result<> Exchange::decode(google::protobuf::Message& message, QuickParser quick)
 Result<> Exchange::parse(google::protobuf::Message& message, QuickParser quick) {
   json_ = request_.has_type(kJsonType);
   if (is_strict_) {
-    Result<> few = json_ ? check_json_items(request_.body) : check_proto_items(request_.body, *message.GetDescriptor());
-    if (!few) return few;
+    const Result<> has_room = (json_ ? weigh_json(request_.body) : weigh_proto(request_.body, *message.GetDescriptor()))
+                                  .and_then([this](size_t bytes) { return charge_decoded(bytes); });
+    if (!has_room) return has_room;
   }
-  if (json_) return from_json(request_.body, message, UnknownFields::kRefuse, quick);
+  if (json_)
+    return from_json(request_.body, message, UnknownFields::kRefuse, quick, is_strict_ ? Items::kLimited : Items::kAny);
   if (quick != nullptr && quick(request_.body, message)) return {};
   if (!message.ParseFromString(request_.body)) {
     return error(Code::kInvalidArgument, "the body is not a valid {}", message.GetTypeName());

@@ -65,7 +65,8 @@ class Exchange {
   // are exempt, as the cluster's feature level says what they may rely on.
   void be_strict() { is_strict_ = true; }
   // A request can take fifty times its bytes once it is decoded. That counts against this share, if there is one, for
-  // as long as the exchange lasts. decode() charges a message's arena, and fails with `resource_exhausted` likewise.
+  // as long as the exchange lasts. decode() charges an estimate first and the message's arena afterwards, and fails
+  // with `resource_exhausted` likewise.
   void charge_to(ByteBudget::Share share) { decoded_.emplace(std::move(share)); }
   Result<> charge_decoded(size_t bytes);
   // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.

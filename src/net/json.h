@@ -18,11 +18,14 @@ std::string to_json(const google::protobuf::Message& message);
 using QuickParser = bool (*)(std::string_view bytes, google::protobuf::Message& message);
 
 enum class UnknownFields { kRefuse, kSkip };
+// Says whether the limit on a public request's items applies.
+enum class Items { kAny, kLimited };
 
 // Replaces the contents of `message`. Fails with `invalid_argument`, naming the field, as in
 // "sources[3].lon: expected a number".
 Result<> from_json(std::string_view json, google::protobuf::Message& message,
-                   UnknownFields unknown = UnknownFields::kRefuse, QuickParser quick = nullptr);
+                   UnknownFields unknown = UnknownFields::kRefuse, QuickParser quick = nullptr,
+                   Items items = Items::kAny);
 
 // Appends `text` as a JSON string, with its quotes and all control characters escaped. If it is not UTF-8, bytes beyond
 // ASCII become '?'.

@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "net/base64.h"
+#include "net/item_limit.h"
 #include "net/json.h"
 #include "net/message_shape.h"
 #include "net/plain_json.h"
@@ -264,7 +265,7 @@ Result<> encode(std::string_view json, const MessageShape& shape, UnknownFields 
 
 }  // namespace
 
-Result<> from_json(std::string_view json, Message& message, UnknownFields unknown, QuickParser quick) {
+Result<> from_json(std::string_view json, Message& message, UnknownFields unknown, QuickParser quick, Items items) {
   // A parser keeps a dozen times its largest input, so only small inputs share one.
   constexpr size_t kSmallBytes = size_t{256} << 10;
   thread_local Scratch shared;
@@ -276,6 +277,10 @@ Result<> from_json(std::string_view json, Message& message, UnknownFields unknow
   if (quick == nullptr || !encode_plain_json(json, shape, scratch.text, encoder)) {
     encoder.erase(0, encoder.bytes().size());
     if (Result<> encoded = encode(json, shape, unknown, scratch.parser, encoder); !encoded) return encoded;
+  }
+  if (items == Items::kLimited) {
+    if (const Result<size_t> weight = weigh_proto(encoder.bytes(), *message.GetDescriptor()); !weight)
+      return error_of(weight);
   }
   if (quick != nullptr && quick(encoder.bytes(), message)) return {};
   if (!message.ParseFromArray(encoder.bytes().data(), static_cast<int>(encoder.bytes().size()))) {

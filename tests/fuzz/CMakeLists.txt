@@ -3,7 +3,7 @@ set(libraries kestrel_api kestrel_ingest kestrel_probes kestrel_web kestrel_test
 kestrel_test(fuzz ${libraries})
 
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES fuzzer-no-link)
-  add_executable(fuzzer parsers.cc wire.cc libfuzzer/main.cc)
+  add_executable(fuzzer built_requests.cc parsers.cc wire.cc libfuzzer/main.cc)
   target_include_directories(fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(fuzzer PRIVATE ${libraries})
   target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)

@@ -7,6 +7,7 @@
 #include "api/osrm/table.h"
 #include "client/fixes.h"
 #include "closures/arrival_copies.h"
+#include "fuzz/built_requests.h"
 #include "fuzz/wire.h"
 #include "ingest/intake/probes.h"
 #include "ingest/intake/receipt.h"
@@ -298,6 +299,7 @@ std::span<const Parser> parsers() {
     std::vector<Parser> joined = text_parsers();
     std::ranges::move(binary_parsers(), std::back_inserter(joined));
     std::ranges::move(wire_parsers(), std::back_inserter(joined));
+    joined.push_back(built_requests());
     return joined;
   }();
   return all;

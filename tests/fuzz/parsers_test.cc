@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "fuzz/built_requests.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -25,6 +26,19 @@ TEST(Parsers, SurviveDamageAndRefuseSomeOfIt) {
     }
     EXPECT_GT(refused, 0) << parser.name;
   }
+}
+
+TEST(BuiltRequests, NoneOutgrowsItsStackOrItsMemory) {
+  Random random{1};
+  int accepted = 0;
+  constexpr int kRounds = 150;
+  for (int round = 0; round < kRounds; ++round) {
+    std::string recipe(16, '\0');
+    for (char& byte : recipe) byte = static_cast<char>(random());
+    accepted += built_requests().parse(recipe) ? 1 : 0;
+  }
+  EXPECT_GT(accepted, kRounds / 10);
+  EXPECT_LT(accepted, kRounds * 9 / 10);
 }
 
 }  // namespace

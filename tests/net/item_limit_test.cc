@@ -7,7 +7,7 @@
 namespace kestrel::net {
 namespace {
 
-Result<> check_batch(const std::string& body) { return check_proto_items(body, *v1::PushProbesRequest::descriptor()); }
+Result<size_t> check_batch(const std::string& body) { return weigh_proto(body, *v1::PushProbesRequest::descriptor()); }
 
 std::string repeat(std::string_view text, size_t times) {
   std::string whole;
@@ -23,11 +23,11 @@ TEST(ItemLimit, CountsMessagesAndNotTheirValuesOrText) {
     probe.set_lon(1);
   }
   EXPECT_TRUE(check_batch(batch.SerializeAsString()));
-  EXPECT_TRUE(check_json_items(to_json(batch)));
+  EXPECT_TRUE(weigh_json(to_json(batch)));
   batch.add_probes();
   batch.add_probes();
   EXPECT_THAT(check_batch(batch.SerializeAsString()), FailsWith(Code::kInvalidArgument, "200001 items"));
-  EXPECT_THAT(check_json_items(to_json(batch)), FailsWith(Code::kInvalidArgument, "items"));
+  EXPECT_THAT(weigh_json(to_json(batch)), FailsWith(Code::kInvalidArgument, "items"));
 }
 
 TEST(ItemLimit, CountsWhatWouldBeKeptAsUnknown) {
@@ -36,6 +36,31 @@ TEST(ItemLimit, CountsWhatWouldBeKeptAsUnknown) {
   EXPECT_FALSE(check_batch("\x7b" + unknown + "\x7c")) << "in a group";
   EXPECT_FALSE(check_batch(repeat("\x0a\x08\x78\x01\x78\x01\x78\x01\x78\x01", kMostItems / 2))) << "in probes";
   EXPECT_FALSE(check_batch(repeat("\x08\x01", 2 * kMostItems))) << "of the wrong type";
+}
+
+TEST(ItemLimit, CountsTheWordsOfAList) {
+  v1::MatrixRequest request;
+  for (size_t i = 0; i <= kMostItems; ++i) request.add_avoid("a");
+  EXPECT_THAT(weigh_proto(request.SerializeAsString(), *request.GetDescriptor()),
+              FailsWith(Code::kInvalidArgument, "200001 items"));
+  EXPECT_THAT(from_json(to_json(request), request, UnknownFields::kRefuse, nullptr, Items::kLimited),
+              FailsWith(Code::kInvalidArgument, "200001 items"));
+}
+
+TEST(ItemLimit, RefusesAViaWithinAViaWithoutFollowingIt) {
+  // Each length is 4 MiB, which reaches beyond the body's end.
+  const std::string body = "\x0a\x80\x80\x80\x02" + repeat("\x6a\x80\x80\x80\x02", 1'000'000);
+  EXPECT_THAT(weigh_proto(body, *v1::MatrixRequest::descriptor()), FailsWith(Code::kInvalidArgument, "too deeply"));
+}
+
+TEST(ItemLimit, WeighsNumbersInListsAndLetsABatchOfLongRoutesPass) {
+  v1::BatchRequest batch;
+  for (int call = 0; call < 10'000; ++call) {
+    batch.add_calls()->mutable_navigate()->mutable_segments()->Resize(300, 1'000);
+  }
+  EXPECT_GT(weigh_proto(batch.SerializeAsString(), *batch.GetDescriptor()).value(), 3'000'000 * sizeof(uint32_t));
+  EXPECT_GT(weigh_json(to_json(batch)).value(), 3'000'000 * sizeof(uint32_t));
+  EXPECT_THAT(weigh_json("[" + repeat("0,", kMostJsonValues)), FailsWith(Code::kInvalidArgument, "values"));
 }
 
 TEST(UnknownFields, TheCheckOfTheBytesAgreesWithThatOfTheMessage) {

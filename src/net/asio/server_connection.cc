@@ -242,7 +242,8 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   const auto exchange = std::make_shared<Exchange>(loop(), std::move(request), session_, ticket.arrived,
                                                    way_back(ticket, std::move(*charge)), ticket.call);
   exchange->set_caller(*ticket.caller);
-  if (ticket.route->access == Access::kQuery) exchange->charge_to(memory_.share_for_decoding(exchange->request()));
+  if (ticket.route->access == Access::kQuery || ticket.route->access == Access::kIngest)
+    exchange->charge_to(memory_.share_for_decoding(exchange->request()));
   if (ticket.granted == Access::kAdmin) {
     exchange->confirm_caller_by([this, ticket, weak = weak_from_this()](Exchange::Confirmed done) {
       const auto self = weak.lock();
