@@ -5,13 +5,13 @@ import itertools
 import json
 import os
 import re
-import subprocess
 import sys
 from pathlib import Path
 from unittest import mock
 
 from containers import HOST, ROOT, TOOLS, ContainerTest, main, output_of
 from harness import KESTREL, PATIENCE_S, get, make_certificate, post, succeed, wait_for
+from kubernetes_api import KubernetesTest
 
 CHART = ROOT / "deploy/helm/kestrel"
 ZONE = "topology.kubernetes.io/zone"
@@ -26,37 +26,12 @@ def role_of(pod):
     return pod["metadata"]["labels"]["app.kubernetes.io/component"]
 
 
-class Chart(ContainerTest):
+class Chart(KubernetesTest, ContainerTest):
     def start_kubernetes(self):
-        key, tokens = self.folder / "key.pem", self.folder / "tokens.csv"
-        output_of("openssl", "genrsa", "-out", key, 2048)
-        tokens.write_text("a-token,admin,admin,system:masters\n")
-        self.config = f"--kubeconfig={self.folder}/kubeconfig"
-        self.kubectl("config", "set-cluster", "test", f"--server=https://{HOST}:6443", "--insecure-skip-tls-verify")
-        self.kubectl("config", "set-credentials", "admin", "--token=a-token")
-        self.kubectl("config", "set-context", "test", "--cluster=test", "--user=admin", "--namespace=rides")
-        self.kubectl("config", "use-context", "test")
-        etcd = "http://127.0.0.1:2379"
-        urls = [f"--listen-client-urls={etcd}", f"--advertise-client-urls={etcd}"]
-        self.start("etcd", TOOLS / "etcd", f"--data-dir={self.folder}/etcd", *urls)
-        flags = [f"--etcd-servers={etcd}", f"--cert-dir={self.folder}", f"--token-auth-file={tokens}"]
-        flags += [f"--service-account-key-file={key}", f"--service-account-signing-key-file={key}"]
-        self.start("api", TOOLS / "kube-apiserver", *flags, "--service-account-issuer=test", f"--bind-address={HOST}")
-        ready = [TOOLS / "kubectl", self.config, "get", "--raw", "/readyz"]
-        wait_for("the API server", lambda: subprocess.run(ready, capture_output=True).returncode == 0)
-        used = "--controllers=deployment,replicaset,statefulset,job,serviceaccount"
-        self.start("controllers", TOOLS / "kube-controller-manager", self.config, used, "--leader-elect=false")
-        self.kubectl("create", "namespace", "rides")
-        self.kubectl("label", "namespace", "rides", "pod-security.kubernetes.io/enforce=restricted")
+        super().start_kubernetes()
         self.kubectl("create", "secret", "generic", "tokens", *(f"--from-literal={k}={v}" for k, v in TOKENS.items()))
         self.addresses = (f"10.1.0.{last}" for last in itertools.count(10))
         self.running = {}
-
-    def kubectl(self, *words):
-        return output_of(TOOLS / "kubectl", self.config, f"--cache-dir={self.folder}/cache", *words)
-
-    def read(self, *what):
-        return json.loads(self.kubectl("get", *what, "--output=json"))
 
     def make_volume(self, pod_name, volume):
         folder = self.folder / volume.get("persistentVolumeClaim", {}).get("claimName", f"{pod_name}-{volume['name']}")

@@ -34,20 +34,9 @@ def output_of(*words):
 
 
 @unittest.skipUnless(TOOLS.exists() and Path(KESTREL).parent.name == "release", "needs micromamba and a release build")
-class ContainerTest(unittest.TestCase):
+class ToolTest(unittest.TestCase):
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        self.assertGreater(IMAGE.stat().st_mtime, Path(KESTREL).stat().st_mtime, "run scripts/image first")
-        layout = f"{self.folder}/layout:kestrel"
-        output_of("skopeo", "copy", "--insecure-policy", f"docker-archive:{IMAGE}", f"oci:{layout}")
-        output_of("umoci", "raw", "unpack", "--rootless", "--image", layout, self.folder / "root")
-        self.image = json.loads(output_of("skopeo", "inspect", "--config", f"oci:{layout}"))["config"]
-        self.names = set()
-        (self.folder / "hosts").touch()
-        (self.folder / "root/etc/resolv.conf").write_text(f"nameserver {HOST}\nsearch cluster.local\n")
-        alone = ["--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts", "--local=/cluster.local/"]
-        self.dns = self.start("dns", "dnsmasq", *alone, f"--addn-hosts={self.folder}/hosts")
-        wait_for("DNS", lambda: "read " in (self.folder / "dns.log").read_text())
 
     def tearDown(self):
         for log in self.folder.glob("*.log"):
@@ -59,6 +48,22 @@ class ContainerTest(unittest.TestCase):
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
+
+
+class ContainerTest(ToolTest):
+    def setUp(self):
+        super().setUp()
+        self.assertGreater(IMAGE.stat().st_mtime, Path(KESTREL).stat().st_mtime, "run scripts/image first")
+        layout = f"{self.folder}/layout:kestrel"
+        output_of("skopeo", "copy", "--insecure-policy", f"docker-archive:{IMAGE}", f"oci:{layout}")
+        output_of("umoci", "raw", "unpack", "--rootless", "--image", layout, self.folder / "root")
+        self.image = json.loads(output_of("skopeo", "inspect", "--config", f"oci:{layout}"))["config"]
+        self.names = set()
+        (self.folder / "hosts").touch()
+        (self.folder / "root/etc/resolv.conf").write_text(f"nameserver {HOST}\nsearch cluster.local\n")
+        alone = ["--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts", "--local=/cluster.local/"]
+        self.dns = self.start("dns", "dnsmasq", *alone, f"--addn-hosts={self.folder}/hosts")
+        wait_for("DNS", lambda: "read " in (self.folder / "dns.log").read_text())
 
     def publish_names(self):
         lines = [f"{address} {name}.cluster.local\n" for name, address in self.names]

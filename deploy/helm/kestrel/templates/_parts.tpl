@@ -1,4 +1,5 @@
 {{/* Those that take a list take the root and a component's name first. */}}
+{{/* An upgrade with --reuse-values lacks the values that are newer than its release, so `dig` gives their defaults. */}}
 
 {{- define "labels" -}}
 app.kubernetes.io/name: kestrel
@@ -48,9 +49,10 @@ topologySpreadConstraints:
       matchLabels: {{- include "labels" . | nindent 8 }}
 {{- end }}
 
+{{/* The second in the list is the size. */}}
 {{- define "claim" -}}
 accessModes: [ReadWriteOnce]
-resources: {requests: {storage: {{ (get (first .).Values (last .)).disk }}}}
+resources: {requests: {storage: {{ last . }}}}
 {{- with (first .).Values.storageClass }}
 storageClassName: {{ . }}
 {{- end }}
@@ -164,7 +166,7 @@ spec:
       livenessProbe: { {{- include "httpGet" (list $root "/live") }}, timeoutSeconds: 5, failureThreshold: 6}
       # A rollout or an eviction takes the next pod once this one is ready, so by then every cache of DNS must know it.
       # minReadySeconds would hold back only rollouts.
-      readinessProbe: { {{- include "httpGet" (list $root "/ready") }}, periodSeconds: 2, timeoutSeconds: 2, initialDelaySeconds: {{ add $root.Values.dnsCacheSeconds 5 }}}
+      readinessProbe: { {{- include "httpGet" (list $root "/ready") }}, periodSeconds: 2, timeoutSeconds: 2, initialDelaySeconds: {{ add (dig "dnsCacheSeconds" 30 $root.Values.AsMap) 5 }}}
       {{- include "confinedContainer" $size | nindent 6 }}
 {{- end }}
 

@@ -4,7 +4,7 @@ kind: PersistentVolumeClaim
 metadata:
   name: {{ .Release.Name }}-backup
   annotations: {helm.sh/resource-policy: keep}
-spec: {{- include "claim" (list . "backup") | nindent 2 }}
+spec: {{- include "claim" (list . .Values.backup.disk) | nindent 2 }}
 {{- $volume := dict "persistentVolumeClaim" (dict "claimName" (print .Release.Name "-backup")) }}
 {{- $words := list "backup" "--out=/data/backup" "--timeout=600" "--url" (include "ingestUrls" .) }}
 {{- $pod := include "command" (list . "backup" $volume $words) }}

@@ -13,10 +13,10 @@ spec:
   template: {{- include "node" (list . "ingest" "") | nindent 4 }}
   volumeClaimTemplates:
     - metadata: {name: data}
-      spec: {{- include "claim" (list . "ingest") | nindent 8 }}
+      spec: {{- include "claim" (list . .Values.ingest.disk) | nindent 8 }}
     # It shows if the other volume has been restored, so never restore this one.
     - metadata: {name: anchor}
-      spec: {{- include "claim" (list . "anchor") | nindent 8 }}
+      spec: {{- include "claim" (list . (dig "anchor" "disk" "1Gi" .Values.AsMap)) | nindent 8 }}
 {{- if and .Values.init .Release.IsInstall }}
 ---
 # As a hook it would wait for ready pods, which wait for it. An upgrade leaves it out, so that lost disks never become
