@@ -9,9 +9,13 @@ void Arrival::observe(const cluster::ClusterView& view, std::string_view name, I
   if (!began_) began_ = changed_ = now;
   std::vector<RegionId> regions = view.regions_of(name);
   const bool serves_all = std::ranges::all_of(regions, [&](RegionId region) { return view.is_replica(name, region); });
-  if (!serves_all || regions != regions_) changed_ = now;
+  const auto is_bare = [](const auto& region) { return region.replicas().empty(); };
+  const auto& all = view.layout().regions();
+  if (!serves_all || regions != regions_ || std::ranges::any_of(all, is_bare)) changed_ = now;
+  const bool is_awaited =
+      std::ranges::any_of(regions, [&](RegionId region) { return is_bare(all.at(static_cast<int>(region.value))); });
   regions_ = std::move(regions);
-  over_ = now - changed_ >= kQuiet || now - *began_ >= kLongest;
+  over_ = now - changed_ >= kQuiet || (now - *began_ >= kLongest && !is_awaited);
 }
 
 }  // namespace kestrel::node

@@ -10,11 +10,14 @@
 namespace kestrel::node {
 
 // Tells when a query node that has started carries its share. The controller gives it regions a few at a time, and a
-// rolling restart that went on meanwhile would take several nodes' capacity away at once.
+// rolling restart that went on meanwhile would take several nodes' capacity away at once. In a cluster that is
+// starting, it also waits until every region has a replica. A region that loses its last one later makes no node
+// unready, as every node lacks it alike.
 class Arrival {
  public:
   // Longer than the controller's pause between two moves.
   static constexpr Duration kQuiet = 1500ms;
+  // After this time it waits only for those of its own regions that nobody else serves.
   static constexpr Duration kLongest = 30s;
 
   void observe(const cluster::ClusterView& view, std::string_view name, Instant now);

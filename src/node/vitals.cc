@@ -1,7 +1,5 @@
 #include "node/vitals.h"
 
-#include <algorithm>
-
 namespace kestrel::node {
 
 std::vector<std::string> Vitals::reasons_not_ready() const {
@@ -15,10 +13,6 @@ std::vector<std::string> Vitals::reasons_not_ready() const {
   // Every role takes queries, and passes them on by its view.
   const cluster::pb::Layout& layout = view->layout();
   if (view->empty()) reasons.emplace_back("it has not heard from the leader");
-  const auto bare = std::ranges::count_if(layout.regions(), [](const auto& one) { return one.replicas().empty(); });
-  if (self.role() == cluster::pb::QUERY && bare > 0) {
-    reasons.push_back(fmt::format("{} of {} regions have no replica", bare, layout.regions_size()));
-  }
   if (!layout.avoided().empty() && layout.avoided() == self.name())
     reasons.emplace_back("it is sick; see `kestrel status`");
   if (arriving && reasons.empty()) reasons.emplace_back("it is taking on its regions");

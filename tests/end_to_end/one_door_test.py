@@ -71,7 +71,10 @@ class GatheredBatches(ClusterTest):
         relay = next(node["url"] for node in self.nodes if node["role"] == "ingest")
         trips = [{"matrix": {"sources": [middle], "targets": [middle]}} for middle in self.middles]
         os.kill(lost["pid"], signal.SIGKILL)
-        wait_for("the loss to be known", lambda: "have no replica" in get(f"{live['url']}/ready")[1])
+        bare = re.compile(r"^kestrel_region_replicas{.*} 0$", re.M)
+        wait_for("the loss to be known", lambda: bare.search(get(f"{live['url']}/metrics")[1]))
+        # Every node lacks those regions alike, so a balancer must go on sending it the calls for the others.
+        self.assertEqual(get(f"{live['url']}/ready")[0], 200)
 
         def outcomes(url, calls):
             status, reply = post(url, "Batch", {"calls": calls}, headers=GATHERED)

@@ -13,10 +13,12 @@ class Arriving : public testing::Test {
   void hold_for(size_t count, Duration time) {
     std::vector<std::vector<uint32_t>> replicas(100, {0});
     for (size_t region = 0; region < count; ++region) replicas[region] = {1};
+    if (has_bare_region) replicas.back() = {};
     const cluster::ClusterView view = test::query_view({"http://a:1", "http://b:1"}, replicas);
     for (const Instant end = now + time; now < end; now += 100ms) arrival.observe(view, view.node(1).name(), now);
   }
 
+  bool has_bare_region = false;
   Arrival arrival;
   Instant now = Instant{} + 1h;
 };
@@ -37,6 +39,14 @@ TEST_F(Arriving, EndsForANodeThatIsGivenNothing) {
 
 TEST_F(Arriving, EndsEvenIfThePlacementNeverRests) {
   for (size_t count = 0; count <= 30; ++count) hold_for(count, 1s);
+  EXPECT_TRUE(arrival.is_over());
+}
+
+TEST_F(Arriving, WaitsAWhileForARegionThatNobodyServes) {
+  has_bare_region = true;
+  hold_for(10, 20s);
+  EXPECT_FALSE(arrival.is_over());
+  hold_for(10, 11s);
   EXPECT_TRUE(arrival.is_over());
 }
 
