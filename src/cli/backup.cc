@@ -94,6 +94,19 @@ pb::Backup fetch_from_any(const Options& options, StateDraft& state) {
   }
 }
 
+// A file that cannot be restored is not worth keeping.
+void check_replaces_no_better(const std::filesystem::path& file, const pb::Backup& backup) {
+  std::ifstream state{file, std::ios::binary};
+  snapshot::BackupReader reader;
+  read_state(state, file, reader);
+  const Result<pb::Backup> earlier = reader.finish();
+  if (!earlier) return;
+  if (const Result<> may = snapshot::check_may_replace(*earlier, backup); !may) {
+    fail(may.error().code, "{}, which the earlier backup has, so that one is kept; give another --out, or delete {}",
+         may.error().message, file.string());
+  }
+}
+
 int back_up(const Options& options) {
   std::error_code problem;
   std::filesystem::create_directories(options.out, problem);
@@ -101,6 +114,7 @@ int back_up(const Options& options) {
   DraftFile::remove_abandoned(options.out);
   StateDraft state{options.out};
   const pb::Backup backup = fetch_from_any(options, state);
+  check_replaces_no_better(options.out / kStateFile, backup);
 
   // The map comes first, so that the folder holds a whole backup at every moment.
   const std::filesystem::path map_file = options.out / (backup.map() + ".map");

@@ -23,6 +23,7 @@ struct Options {
   std::vector<std::string> ingest;
   std::optional<std::filesystem::path> backup;
   double timeout_s = 0;
+  bool accepts_loss = false;
   bool json = false;
   CredentialOptions credentials;
 };
@@ -86,7 +87,7 @@ int init(const Options& options) {
   if (options.credentials.token_file.empty()) make_secret_if_missing(local_secret_path());
   const Duration timeout = from_seconds(options.timeout_s);
   std::optional<Restore> restore;
-  if (options.backup) restore.emplace(*options.backup, options.ingest, timeout);
+  if (options.backup) restore.emplace(*options.backup, options.ingest, timeout, options.accepts_loss);
   Caller caller{options};
   bool made =
       restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
@@ -219,7 +220,12 @@ int salvage(const Options& options) {
 void add_init_options(CLI::App& app, Options& options) {
   add_common(app, options);
   add_ingest(app, options, 60);
-  app.add_option("--from", options.backup, "A folder from `kestrel backup`. Start the nodes with the map in it");
+  CLI::Option* from =
+      app.add_option("--from", options.backup, "A folder from `kestrel backup`. Start the nodes with the map in it");
+  // Saves the overrides of a backup that lacks its week. It is never implied, as another backup may be whole. Give it
+  // when there is none. See journal/one-list-of-what-is-confirmed.md.
+  app.add_flag("--accept-data-loss", options.accepts_loss, "Restore a backup though a part of it is missing")
+      ->needs(from);
 }
 
 void add_list_options(CLI::App& app, Options& options) {

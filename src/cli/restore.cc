@@ -13,15 +13,28 @@ constexpr Duration kRestoreCallTimeout = 10s;
 
 }  // namespace
 
-Restore::Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout)
+void read_state(std::istream& state, const std::filesystem::path& file, snapshot::BackupReader& reader) {
+  for (std::string part(kPartBytes, '\0'); state.read(part.data(), kPartBytes).gcount() > 0;)
+    reader.read({part.data(), static_cast<size_t>(state.gcount())});
+  if (state.bad()) fail(Code::kDataLoss, "cannot read all of {}", file.string());
+}
+
+Restore::Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout,
+                 bool accepts_loss)
     : urls_(std::move(ingest_urls)), timeout_(timeout), file_(folder / kStateFile), state_(file_, std::ios::binary) {
   if (!state_ || !std::filesystem::is_regular_file(file_))
     fail(Code::kInvalidArgument, "cannot read {}; give a folder that `kestrel backup` has written", file_.string());
   snapshot::BackupReader reader;
-  for (pb::RestoreRequest next; !next.is_last(); reader.read(next.part())) next = part_at(reader.bytes_read());
+  read_state(state_, file_, reader);
   hash_ = reader.hash();
   const Result<pb::Backup> backup = reader.finish();
   if (!backup) fail(backup.error().code, "{}: {}", folder.string(), backup.error().message);
+  if (const size_t lacking = reader.blobs_lacking(); lacking != 0 && !accepts_loss) {
+    fail(Code::kDataLoss,
+         "{}: the backup lacks {} of its blobs, as when the command of release 0.10.0 has saved the learned week of "
+         "0.11.0; restore another backup, or add --accept-data-loss to restore the rest",
+         folder.string(), lacking);
+  }
   map_id_ = backup->map();
 }
 

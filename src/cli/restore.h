@@ -12,10 +12,15 @@ namespace kestrel::cli {
 // In a backup's folder.
 constexpr const char* kStateFile = "state";
 
+// Reads such a file to its end. Throws a Failure if the disk does not give all of it.
+void read_state(std::istream& state, const std::filesystem::path& file, snapshot::BackupReader& reader);
+
 // Its calls block, and throw a Failure.
 class Restore {
  public:
-  Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout);
+  // It refuses a backup that lacks any of its blobs, unless the operator accepts that loss.
+  Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout,
+          bool accepts_loss);
 
   uint64_t hash() const { return hash_; }
   // Waits until every node is up and has the backup's map. False if they have a cluster that has made a snapshot.

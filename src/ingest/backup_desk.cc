@@ -1,5 +1,6 @@
 #include "ingest/backup_desk.h"
 
+#include "snapshot/confirmed.h"
 #include "snapshot/dates.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/override_log.h"
@@ -19,6 +20,21 @@ constexpr SnapshotId kLaterIds = SnapshotId{to_ms(20min)} << snapshot::kPublishe
 bool is_first(const snapshot::pb::Manifest& manifest) {
   return manifest.maps().switched_at() == 0 && !manifest.maps().has_order() &&
          std::ranges::all_of(manifest.seals(), snapshot::is_blank);
+}
+
+void restore_overrides(const snapshot::pb::Backup& backup, const snapshot::Calendar& calendar,
+                       snapshot::pb::Manifest& manifest) {
+  snapshot::pb::OverrideTable table = backup.overrides();
+  *table.mutable_coverage() = manifest.overrides().coverage();
+  if (const auto now = calendar.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
+  for (snapshot::pb::Override& entry : *table.mutable_overrides()) snapshot::note_restored(entry);
+  *manifest.mutable_overrides() = std::move(table);
+}
+
+void restore_weeks(const snapshot::pb::Backup& backup, snapshot::pb::Manifest& manifest) {
+  for (int region = 0; region < std::min(backup.weeks_size(), manifest.seals_size()); ++region) {
+    if (backup.weeks(region).generation() != 0) *manifest.mutable_seals(region)->mutable_week() = backup.weeks(region);
+  }
 }
 
 }  // namespace
@@ -140,14 +156,19 @@ Result<> BackupDesk::restore_into(snapshot::pb::Manifest& manifest) const {
     return error(Code::kUnavailable, "the restore is unfinished; run `kestrel init --from` again if it has ended");
   if (!arrival_->unstored.empty()) return error(Code::kUnavailable, "the backup is still being stored");
   const std::optional<snapshot::pb::Backup>& backup = arrival_->whole;
-  snapshot::pb::OverrideTable table = backup->overrides();
-  *table.mutable_coverage() = manifest.overrides().coverage();
-  if (const auto now = calendar_.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
-  for (snapshot::pb::Override& entry : *table.mutable_overrides()) snapshot::note_restored(entry);
-  *manifest.mutable_overrides() = std::move(table);
-  for (int region = 0; region < std::min(backup->weeks_size(), manifest.seals_size()); ++region) {
-    if (backup->weeks(region).generation() != 0)
-      *manifest.mutable_seals(region)->mutable_week() = backup->weeks(region);
+  for (const snapshot::Confirmed kind : snapshot::kAllConfirmed) {
+    switch (kind) {
+      case snapshot::Confirmed::kOverrides:
+        restore_overrides(*backup, calendar_, manifest);
+        break;
+      case snapshot::Confirmed::kWeeks:
+        restore_weeks(*backup, manifest);
+        break;
+      // The nodes have started with the backup's map, and none of them is drained.
+      case snapshot::Confirmed::kMaps:
+      case snapshot::Confirmed::kDrains:
+        break;
+    }
   }
   const size_t publisher = snapshot::publisher_of(manifest.id());
   manifest.set_id(snapshot::next_id(std::max(manifest.id(), backup->snapshot()), 0, publisher) + kLaterIds);

@@ -134,6 +134,21 @@ class RepeatedRestore(Clusters):
                 self.assertIn("nothing was changed", restoring.result().stdout)
 
 
+class EmptiedCluster(Clusters):
+    def test_its_backup_does_not_replace_the_one_that_could_restore_it(self):
+        old = self.new_cluster("old", self.build_map("first.map", "residential"))
+        old.bring_up({"ingest": 1, "query": 1})
+        self.do(old, "override", "close", "works", "--way", "3", "--for", "1h")
+        self.do(old, "backup", "--out", self.folder / "backup")
+        saved = (self.folder / "backup/state").read_bytes()
+        old.stop(old.everyone())
+        new = self.new_cluster("new", self.folder / "first.map")
+        new.bring_up({"ingest": 1, "query": 1})
+        refused = new.command("backup", "--out", self.folder / "backup", "--url", new.nodes["query-0"].url)
+        self.assertIn("lacks the override 'works'", refused.stderr)
+        self.assertEqual((self.folder / "backup/state").read_bytes(), saved)
+
+
 class Backup(Clusters):
     def test_the_first_answer_after_a_restore_has_the_overrides_and_a_higher_id(self):
         backup = self.folder / "backup"

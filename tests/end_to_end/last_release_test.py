@@ -3,6 +3,7 @@
 import functools
 import itertools
 import json
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -124,6 +125,19 @@ class SameWeights(unittest.TestCase):
             lambda: (got := self.ask("query-0", "Matrix", body)) and int(got["snapshot"]["id"]) > least and got,
         )
 
+    def assert_old_command_saves_the_week(self, departure, answer):
+        self.do(OLD, "backup", "--out", self.folder / "backup")
+        self.cluster.stop(self.cluster.everyone())
+        for name in self.cluster.everyone():
+            shutil.rmtree(self.folder / name)
+        self.cluster.start(self.cluster.everyone())
+        done = self.cluster.command(
+            "init", "--ingest", self.cluster.urls(["ingest-0"]), "--from", self.folder / "backup"
+        )
+        self.assertIn("Restored", done.stdout, done.stderr)
+        restored = self.next_answer(**departure)
+        self.assertAlmostEqual(sum(restored["durationsMs"]) / sum(answer["durationsMs"]), 1, delta=0.02)
+
     def test_both_releases_agree_while_they_share_a_cluster(self):
         self.began = time.time()
         self.do(OLD, "history", "import", self.folder / "week.csv")
@@ -156,6 +170,7 @@ class SameWeights(unittest.TestCase):
         argv = [OLD, *old_import, "--url", self.cluster.nodes["query-0"].url]
         refused = subprocess.run(argv, capture_output=True, text=True, timeout=60)
         self.assertIn("a command of release 0.11.0", refused.stderr)
+        self.assert_old_command_saves_the_week(noon, after)
         self.assertEqual(self.cluster.crashes, [])
 
 

@@ -70,5 +70,54 @@ TEST(Backup, ThatIsCutOrChangedAnywhereIsRefused) {
   }
 }
 
+// It has one override and one week with tables, whose blobs are 1 to 4.
+pb::Manifest manifest_with_a_week() {
+  pb::Manifest manifest;
+  manifest.mutable_overrides()->set_drawn(5);
+  pb::Override& closure = *manifest.mutable_overrides()->add_overrides();
+  closure.mutable_about()->set_name("works");
+  closure.set_version(5);
+  closure.set_blob(1);
+  closure.add_fits()->set_blob(1);
+  pb::Week& week = *manifest.add_seals()->mutable_week();
+  week.set_generation(1);
+  week.mutable_fit()->set_rhythms(2);
+  week.add_tables()->set_sources(3);
+  week.mutable_tables(0)->add_roads(4);
+  return manifest;
+}
+
+TEST(Backup, NamesEveryBlobInAFieldThatCommandsOfAllReleasesFetch) {
+  const pb::Backup backup = backup_of(manifest_with_a_week());
+  EXPECT_THAT(backup.weeks().rbegin()->roads(), testing::ElementsAre(1, 2, 3, 4));
+}
+
+TEST(Backup, ThatLacksAnyBlobIsNoticed) {
+  const pb::Backup backup = backup_of(manifest_with_a_week());
+  for (uint64_t left_out = 0; left_out <= 4; ++left_out) {
+    BackupWriter writer;
+    std::string body;
+    for (const uint64_t hash : blobs_named_by(backup)) body += hash == left_out ? "" : writer.add_blob(hash, "blob");
+    body += writer.add(backup);
+    BackupReader reader;
+    reader.read(writer.head() + body);
+    ASSERT_TRUE(reader.finish());
+    EXPECT_EQ(reader.blobs_lacking(), left_out == 0 ? 0 : 1);
+  }
+}
+
+TEST(Backup, IsReplacedOnlyByOneThatHasLostNothing) {
+  const auto may_follow = [](const std::function<void(pb::Manifest&)>& change) {
+    pb::Manifest later = manifest_with_a_week();
+    change(later);
+    return check_may_replace(backup_of(manifest_with_a_week()), backup_of(later)).has_value();
+  };
+  EXPECT_TRUE(may_follow([](pb::Manifest&) {}));
+  EXPECT_TRUE(may_follow([](pb::Manifest& later) { later.mutable_overrides()->clear_overrides(); }));
+  EXPECT_FALSE(may_follow([](pb::Manifest& later) { later.clear_overrides(); }));
+  EXPECT_FALSE(may_follow([](pb::Manifest& later) { later.mutable_seals(0)->clear_week(); }));
+  EXPECT_FALSE(may_follow([](pb::Manifest& later) { later.mutable_seals(0)->mutable_week()->mutable_damage(); }));
+}
+
 }  // namespace
 }  // namespace kestrel::snapshot

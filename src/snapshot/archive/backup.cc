@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include "snapshot/confirmed.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/weights/forecast.h"
 
@@ -21,13 +22,7 @@ size_t length_of_first_field(std::string_view bytes) {
   return google::protobuf::internal::WireFormatLite::SkipField(&in, in.ReadTag()) ? in.CurrentPosition() : 0;
 }
 
-}  // namespace
-
-pb::Backup backup_of(const pb::Manifest& manifest) {
-  pb::Backup backup;
-  backup.set_snapshot(manifest.id());
-  backup.set_map(manifest.map());
-  pb::OverrideTable& table = *backup.mutable_overrides();
+void save_overrides(const pb::Manifest& manifest, pb::OverrideTable& table) {
   table.set_drawn(manifest.overrides().drawn());
   table.set_refused_through(manifest.overrides().refused_through());
   table.set_void_through(manifest.overrides().void_through());
@@ -36,8 +31,52 @@ pb::Backup backup_of(const pb::Manifest& manifest) {
     if (is_active(entry)) use_fit(entry, manifest.map());
     entry.clear_end_stamp_ms();  // Another cluster has another time.
   }
-  for (const pb::Seal& seal : manifest.seals()) *backup.add_weeks() = seal.week();
+}
+
+bool has_learned(const pb::Week& week) { return week.generation() != 0 && !blobs_of(week).empty(); }
+
+}  // namespace
+
+pb::Backup backup_of(const pb::Manifest& manifest) {
+  pb::Backup backup;
+  backup.set_snapshot(manifest.id());
+  for (const Confirmed kind : kAllConfirmed) {
+    switch (kind) {
+      case Confirmed::kOverrides:
+        save_overrides(manifest, *backup.mutable_overrides());
+        break;
+      case Confirmed::kMaps:
+        backup.set_map(manifest.map());
+        break;
+      case Confirmed::kWeeks:
+        for (const pb::Seal& seal : manifest.seals()) *backup.add_weeks() = seal.week();
+        break;
+      case Confirmed::kDrains:
+        break;  // A restored cluster has other nodes.
+    }
+  }
+  const std::set<uint64_t> blobs = blobs_named_by(backup);
+  backup.add_weeks()->mutable_roads()->Add(blobs.begin(), blobs.end());
   return backup;
+}
+
+Result<> check_may_replace(const pb::Backup& earlier, const pb::Backup& later) {
+  const auto lacks = [](std::string_view what) {
+    return error(Code::kFailedPrecondition, "the cluster lacks {}", what);
+  };
+  if (std::ranges::any_of(earlier.weeks(), has_learned)) {
+    if (std::ranges::none_of(later.weeks(), has_learned)) return lacks("the learned week");
+    if (std::ranges::any_of(later.weeks(), is_damaged) && std::ranges::none_of(earlier.weeks(), is_damaged))
+      return lacks("a part of the learned week");
+  }
+  // Whatever ends an override leaves its version, or a higher one, behind in the table.
+  const pb::OverrideTable& table = later.overrides();
+  for (const pb::Override& entry : earlier.overrides().overrides()) {
+    const bool is_known = entry.version() <= std::max(table.drawn(), table.void_through()) ||
+                          find_override(table, entry.about().name()) != nullptr;
+    if (is_active(entry) && !is_known) return lacks(fmt::format("the override '{}'", entry.about().name()));
+  }
+  return {};
 }
 
 std::set<uint64_t> blobs_named_by(const pb::Backup& backup) {
@@ -85,7 +124,10 @@ std::vector<std::string> BackupReader::read(std::string_view part) {
   while (const size_t length = length_of_first_field(rest)) {
     pb::Backup field;
     is_damaged_ |= !field.ParseFromArray(rest.data(), static_cast<int>(length));
-    for (auto& [hash, blob] : *field.mutable_blobs()) blobs.push_back(std::move(blob));
+    for (auto& [hash, blob] : *field.mutable_blobs()) {
+      blobs_read_.insert(hash);
+      blobs.push_back(std::move(blob));
+    }
     field.clear_blobs();
     backup_.MergeFrom(field);
     rest.remove_prefix(length);
@@ -99,6 +141,10 @@ Result<pb::Backup> BackupReader::finish() const {
   if (is_damaged_ || !unfinished_field_.empty() || head_ != expected_.bytes())
     return error(Code::kInvalidArgument, "the backup is cut short or damaged");
   return backup_;
+}
+
+size_t BackupReader::blobs_lacking() const {
+  return std::ranges::count_if(blobs_named_by(backup_), [this](uint64_t hash) { return !blobs_read_.contains(hash); });
 }
 
 }  // namespace kestrel::snapshot

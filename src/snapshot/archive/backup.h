@@ -18,6 +18,8 @@ constexpr net::Method<pb::RestoreRequest, pb::RestoreReply> kRestore{"/kestrel.s
 // The result names its blobs, but does not contain them.
 pb::Backup backup_of(const pb::Manifest& manifest);
 std::set<uint64_t> blobs_named_by(const pb::Backup& backup);
+// Fails if the later backup lacks something that the earlier has, and that no order can have taken away.
+Result<> check_may_replace(const pb::Backup& earlier, const pb::Backup& later);
 
 // The head of the file `state`, for the rest of it so far.
 class BackupHead {
@@ -53,6 +55,8 @@ class BackupReader {
   uint64_t hash() const { return expected_.hash(); }
   // The result does not contain the blobs, which read() has given out.
   Result<pb::Backup> finish() const;
+  // Counts the blobs that a finished backup names and does not contain.
+  size_t blobs_lacking() const;
 
  private:
   uint64_t bytes_read_ = 0;
@@ -61,6 +65,7 @@ class BackupReader {
   std::string unfinished_field_;
   bool is_damaged_ = false;
   pb::Backup backup_;
+  std::set<uint64_t> blobs_read_;
 };
 
 }  // namespace kestrel::snapshot

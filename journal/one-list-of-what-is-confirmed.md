@@ -1,0 +1,42 @@
+# One list of what is confirmed
+
+**The problem.** Testers lost a closure, an import or the learned week in five ways that needed no more than an upgrade or a restore. The backup, the restore, the rescue after a fork and the switch of maps each listed by hand what they carried, and the ledger's test knew only overrides.
+
+**The choice.** `snapshot/confirmed.h` lists the kinds. The backup, the restore and the rescue go through it in a switch, so a new kind does not compile until each has dealt with it. A switch of maps copies the whole manifest, and so needs no list.
+
+| Kind | Backup | Rescue after a fork |
+|---|---|---|
+| Overrides | All | Given again with their versions |
+| Maps | The served one | Its orders are given again |
+| Weeks | All of the served map's | The tables that the week misses are offered to its owner |
+| Drains | None, as a restored cluster has other nodes | Only logged, as a drain has no version |
+
+## Old commands
+
+A backup is fetched by the command, which may be older than the nodes. Neither 0.10.0 nor 0.11.0 says in its call which release it is.
+
+| Option | Outcome |
+|---|---|
+| Refuse a command that names no release | It would also stop every nightly backup by 0.11.0, whose command is sound |
+| Send the blobs in the reply | A backup may pass 2 GiB |
+| List all blobs as the `roads` of one more week | Chosen. Both old commands fetch those, and every restore passes over a week that has no region |
+
+The list also protects kinds that come later, such as the overrides that are kept aside.
+
+A restore compares the blobs with the names. Backups that the old command has already spoiled still hold their overrides, so `--accept-data-loss` restores the rest.
+
+A backup keeps the earlier one if the cluster has no week or a newly damaged one, or has never drawn the version of an override in it. That catches the nightly backup of a cluster that was made anew by mistake. It misses such a cluster once that has an order of its own and the earlier backup has no week, as a backup names no cluster.
+
+## Weeks after a fork
+
+A table holds the sums of many files, so one import cannot be taken out of it. The node that returns compares sources, and offers each table that has any which the week lacks.
+
+| The week has | What its owner does |
+|---|---|
+| None of the table's sources | Adds it |
+| Only tables that the lost one has grown from | Replaces those |
+| Other files in the same table | Uses the lost one as a broken table, so the week is marked until those files are imported again |
+| Other half hours of the live feed | Keeps the side that has heard more |
+
+Taking the whole week of the side with the higher generation would have been shorter, but it drops the other side's imports in silence. Keeping the store stopped would not help where nobody has seen the fork.
+A repeated import that only taught a new map's roads adds no source, so it is not brought back. Importing the file again mends that.
