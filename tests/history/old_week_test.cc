@@ -71,8 +71,9 @@ class OldWeek : public testing::TestWithParam<int> {
   }
 
   ingest::WeekKeeper::Update inherit(const map::Map& from, const pb::Week& week, const map::Map& to,
-                                     const pb::Week& former, FeatureLevel level) {
+                                     const pb::Week& former, FeatureLevel level, bool is_forced = false) {
     pb::SealRequest request;
+    request.set_may_leave_weeks(is_forced);
     request.set_level(level);
     request.mutable_inheritance()->set_map(from.id());
     *request.mutable_inheritance()->add_sources()->mutable_week() = week;
@@ -133,10 +134,22 @@ TEST_P(OldWeek, NewProbesOutweighItOnlyWhereTheyDrive) {
 TEST_P(OldWeek, ItGoesToANewMapAndComesBackOnceTheUpgradeIsFinished) {
   const map::Map next = town(1);
   EXPECT_THAT(inherit(map_, old_, next, {}, 2).problem, testing::HasSubstr("upgrade"));
-  EXPECT_EQ(inherit(next, old_, map_, old_, 2).week.SerializeAsString(), old_.SerializeAsString());
+  EXPECT_EQ(inherit(next, {}, map_, old_, 2).week.SerializeAsString(), old_.SerializeAsString());
   const pb::Week there = inherit(map_, old_, next, {}, 3).week;
   expect_old_departures(next, there, store_, 5);
   expect_old_departures(map_, inherit(next, there, map_, old_, 3).week, store_, 5);
+}
+
+TEST_P(OldWeek, NoSwitchOrRollBackInAnUpgradeLeavesItBehindUnlessItIsForcedAndUnreadable) {
+  const map::Map next = town(1);
+  for (const pb::Week& former : {pb::Week{}, old_}) {
+    for (const bool is_forced : {false, true}) {
+      pb::Week served = old_;
+      EXPECT_THAT(inherit(next, served, map_, former, 2, is_forced).problem, testing::HasSubstr("upgrade"));
+      served.set_unreadable(true);
+      EXPECT_EQ(inherit(next, served, map_, former, 2, is_forced).weeks_inherited != 0, is_forced);
+    }
+  }
 }
 
 TEST_P(OldWeek, WhateverItHasLostTheRestGivesTheSameDeparturesAlsoOnANewMap) {

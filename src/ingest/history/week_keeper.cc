@@ -129,7 +129,12 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     return error(Code::kUnavailable, "{} of its {} blobs have yet to reach its owner", late, needed.size());
   // Nodes of release 0.10.0 could not read the tables that a week is carried in.
   if (request.level() < snapshot::kWeekTablesLevel) {
-    if (!request.former_week().roads().empty() || request.may_leave_weeks()) return request.former_week();
+    const auto must_be_carried = [&](const snapshot::pb::Inheritance::Source& source) {
+      const Stored& week = source.week();
+      return (!snapshot::blobs_of(week).empty() || week.has_damage()) &&
+             !(week.unreadable() && request.may_leave_weeks());
+    };
+    if (std::ranges::none_of(request.inheritance().sources(), must_be_carried)) return request.former_week();
     return error(Code::kFailedPrecondition, "a week goes to a new map only once the cluster's upgrade is finished");
   }
   Result<WeekTables> week = inherit_tables(request, *maps_, map_, region_, snapshot::source_of(blobs_));
