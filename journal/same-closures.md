@@ -34,6 +34,6 @@ that ended within the step. Now each manifest judges by its own calendar. A star
 An override that the calendar ends before it has lasted its time, by [the cluster's time](one-time.md), is kept aside until then, and comes back if the calendar does. Keeping it in the table with a third
 state was the first plan, but the list, the count of places, the backup and the slots would each have had to skip it. Keeping every ended override for a fixed hour would miss a wrong time zone that is noticed the next day.
 
-After every ingest node has restarted, the cluster's time advances by the calendar's difference. A calendar that is ahead then looks just like a longer outage, so it still ends overrides.
+After every ingest node has restarted, the cluster's time advances by the calendar's difference. A calendar that was ahead then looked just like a longer outage, and still ended overrides. [That is fixed](override-lifetimes.md).
 
 **Tests.** `CalendarSteps.*` step all clocks back and forth at random. `SameClosures.*` set, replace, put off and remove closures at random while owners are up to 25 s late, and compare each snapshot's slots with its live speeds.

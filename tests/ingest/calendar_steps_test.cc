@@ -1,4 +1,4 @@
-// Whether a closure holds follows from the calendar as it stands, whatever it has said before.
+// A closure lasts its duration, or from its date, whatever the calendar has said before.
 #include <gmock/gmock.h>
 
 #include "client/methods.h"
@@ -54,7 +54,7 @@ TEST(CalendarSteps, StartAndEndNoClosureForGood) {
       ahead = next;
       world.run_for(25s);
       for (const Closure& closure : closures) {
-        const int64_t now_ms = cluster.ingest[0]->unix_ms();
+        const int64_t now_ms = (closure.start_unix_ms != 0 ? cluster.ingest[0] : cluster.query)->unix_ms();
         const bool holds = !closure.is_removed && closure.start_unix_ms <= now_ms && now_ms < closure.end_unix_ms;
         EXPECT_EQ(cluster.speed(SimulatedCluster::street(closure.block)).is_closed(), holds)
             << "block " << closure.block << " at step " << step;
@@ -63,6 +63,99 @@ TEST(CalendarSteps, StartAndEndNoClosureForGood) {
     }
   }
 }
+
+// The oracle is the simulator's true time. Closures are set, and all ingest nodes go down, whatever the clocks say, but
+// for the one story that no cluster can tell from a longer outage: see journal/override-lifetimes.md.
+class Lifetimes : public testing::TestWithParam<uint64_t> {
+ protected:
+  // An end waits for a round, and a node that starts for its first snapshot.
+  static constexpr Duration kLateness = 15s;
+
+  struct Timed {
+    size_t block = 0;
+    Instant start;
+    Instant end;
+    bool is_dated = false;
+    bool was_set_slow = false;
+    // Downtime need not count if the clocks have stepped.
+    Duration uncounted{0};
+  };
+
+  size_t below(size_t count) { return world_.random().below(count); }
+  Duration any_error() { return std::array<Duration, 5>{30s, 240s, 2h, -30s, -240s}[below(5)]; }
+
+  void set_clocks(Duration error) {
+    for (simulation::Machine* node : cluster_.ingest) node->step_calendar(error - error_);
+    error_ = error;
+  }
+
+  void set_one() {
+    const map::Map& map = SimulatedCluster::map();
+    const size_t block = 1 + 2 * closures_.size();
+    const auto lasts = std::chrono::floor<std::chrono::seconds>(world_.between(60s, 300s));
+    const bool is_dated = error_ < lasts && below(3) == 0;
+    v1::SetOverrideRequest request;
+    request.set_name(fmt::format("works-{}", block));
+    request.set_duration_s(lasts.count());
+    if (is_dated) request.set_start_unix_ms(cluster_.query->unix_ms());
+    request.set_close(true);
+    request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(block)).road).osm_way);
+    closures_.push_back({block, world_.now(), world_.now() + lasts, is_dated, error_ < 0s});
+    value_or_fail(cluster_.call(*cluster_.ingest[below(3)], client::kSetOverride, request));
+  }
+
+  void cut_power() {
+    for (simulation::Machine* node : cluster_.ingest) node->cut_power();
+    const Duration down = world_.between(1s, 40s);
+    world_.run_for(down);
+    const bool cannot_be_told = error_ < 0s && std::ranges::any_of(closures_, &Timed::was_set_slow);
+    if (!cannot_be_told) set_clocks(below(3) == 0 ? 0s : any_error());
+    for (Timed& closure : closures_) closure.uncounted += down + timers::kSnapshotPeriod;
+    has_restarted_ = true;
+    for (simulation::Machine* node : cluster_.ingest) node->start();
+  }
+
+  void watch(Duration time) {
+    world_.run_for(kLateness);
+    for (const Instant until = world_.now() + time; world_.now() < until; world_.run_for(1s)) {
+      for (const Timed& closure : closures_) {
+        if (error_ != 0s && (closure.is_dated || has_restarted_)) continue;
+        const bool is_closed = cluster_.speed(SimulatedCluster::street(closure.block)).is_closed();
+        const Instant latest_end = closure.end + kLateness + (closure.is_dated ? 0s : closure.uncounted);
+        ASSERT_TRUE(is_closed || world_.now() >= closure.end - 1s) << "block " << closure.block << " opens early";
+        ASSERT_TRUE(!is_closed || world_.now() <= latest_end) << "block " << closure.block << " opens late";
+        ++looks_;
+      }
+    }
+  }
+
+  SimulatedCluster cluster_{GetParam()};
+  simulation::World& world_ = cluster_.world;
+  std::vector<Timed> closures_;
+  // How far the ingest nodes' calendars are ahead.
+  Duration error_{0};
+  bool has_restarted_ = false;
+  int looks_ = 0;
+};
+
+TEST_P(Lifetimes, NoStepOfTheClocksShortensAClosure) {
+  cluster_.drivers.sending = false;
+  world_.run_for(15s);
+  for (int event = 0; event < 7 && !HasFailure(); ++event) {
+    if (const size_t kind = below(3); kind == 0) {
+      cut_power();
+    } else {
+      set_clocks(error_ != 0s ? 0s : any_error());
+    }
+    watch(3s);
+    set_one();
+  }
+  set_clocks(0s);
+  watch(200s);
+  EXPECT_GT(looks_, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Lifetimes, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
 
 TEST(CalendarSteps, RightClocksMakeNoneThoughTheDelaysOfEachWayDiffer) {
   std::vector<std::string> urls{"http://a:1", "http://b:1", "http://c:1"};

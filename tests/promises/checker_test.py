@@ -568,32 +568,24 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(broken("q1", "i0"), set())
         self.assertEqual(broken("q1", "q0", teams="several"), set())
 
-    def test_an_override_may_lapse_only_while_the_median_clock_is_past_its_end(self):
-        for leads, broken in ((0, 600, 1200), set()), ((-600, 0, 1200), {"O1"}), ([90] * 3, set()), ([20] * 3, {"O1"}):
+    def test_no_step_of_running_clocks_ends_an_override(self):
+        for t0, leads in (612, (0, 600, 1200)), (612, (-600, 0, 1200)), (612, [90] * 3), (590, [-240] * 3):
             with self.subTest(leads=leads):
-                self.assertEqual(Story().step(612, 620, leads).lapse(619).broken(), broken)
-        self.assertIn("O1", Story().step(620, 630, [90] * 3).lapse(619).broken())
+                self.assertIn("O1", Story().step(t0, 618, leads).lapse(619).broken())
 
-    def test_an_override_must_return_once_the_clocks_are_right(self):
+    def test_an_override_that_clocks_end_in_an_outage_must_return_once_they_are_right(self):
         def story(free_at):
-            return Story().step(612, 620, (0, 600, 1200)).lapse(619, free_at)
+            return Story().fault("power", 611, 614, down=INGEST).step(612, 620, [90] * 3).lapse(619, free_at)
 
-        self.assertEqual(story(635).broken(), set())
-        self.assertEqual(story(637).broken(), {"O1"})
-        self.assertEqual(story(637).change("lapse 637", age=15_000).broken(), set())
-        self.assertEqual(story(641).change("lapse 641", **MARKED).broken(), {"O1"})
-        self.assertEqual(story(641).change("lapse 641", age=280_000, **MARKED).broken(), {"O1"})
-        self.assertEqual(story(660).fault("power", 614, 616, down=INGEST).broken(), set())
+        self.assertEqual(story(622).broken(), set())
+        self.assertEqual(story(660).broken(), {"O1"})
+        self.assertEqual(story(660).change("lapse 660", **MARKED).broken(), {"O1"})
+        self.assertEqual(story(660).change("lapse 660", age=280_000, **MARKED).broken(), {"O1"})
 
-    def test_a_step_delays_the_end_only_of_an_override_that_was_set_during_it(self):
-        for t0, leads, broken in [
-            (441, [-20] * 3, {"O6"}),
-            (441, (0, 600, 1200), {"O6"}),
-            (439, [3] * 3, {"O6"}),
-            (439, [20] * 3, set()),
-        ]:
+    def test_no_step_of_running_clocks_delays_the_end_of_an_override(self):
+        for t0, leads in (441, [-20] * 3), (441, (0, 600, 1200)), (439, [3] * 3), (439, [20] * 3):
             with self.subTest(t0=t0, leads=leads):
-                self.assertEqual(Story().step(t0, 445, leads).change("expired", value=32).broken(), broken)
+                self.assertEqual(Story().step(t0, 445, leads).change("expired", value=32).broken(), {"O6"})
 
     def test_a_run_means_nothing_if_calls_fail_for_most_of_its_time_however_few_they_are(self):
         for times, broken in ([700] * 100, set()), (range(700, 720), {"check"}):

@@ -6,6 +6,7 @@
 #include "client/methods.h"
 #include "ingest/overrides/override_change.h"
 #include "snapshot/format.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
@@ -95,14 +96,14 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
                                                              net::Exchange& exchange) {
   const Result<map::Map> map = served_map();
   if (!map) co_return error_of(map);
-  const Result<int64_t> now = co_await sure_time();
+  const Result<Moment> now = co_await sure_time();
   if (!now) co_return error_of(now);
   const int64_t measured_unix_ms = request.vendor().measured_unix_ms();
   if (measured_unix_ms != 0) calendar_.note_senders({&measured_unix_ms, 1});
   const Result<Moment> received = calendar_.now_for_fixes();
   if (!received) co_return error_of(received);
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
-  auto plan = [map = *map, request, now = *now] { return plan_override(map, request, now); };
+  auto plan = [map = *map, request, now = now->unix_ms] { return plan_override(map, request, now); };
   const auto planning = workers_.run(scope_.loop(), std::move(plan));
   ++planning_;
   Result<PlannedOverride> planned = co_await planning;
@@ -110,6 +111,7 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (!planned) co_return error_of(planned);
 
   pb::Order& change = planned->change;
+  snapshot::begin_lifetime(*now, *change.mutable_override());
   if (request.has_vendor()) {
     // A file is as late as a fix with its time would be. The stored time never passes the calendar, which may be slow,
     // so the moment is stored as that time plus the lateness.
@@ -192,14 +194,14 @@ Result<map::Map> OverrideDesk::served_map() const {
 }
 
 // Never before the true time, so that no override ends early.
-net::Task<Result<int64_t>> OverrideDesk::sure_time() {
+net::Task<Result<Moment>> OverrideDesk::sure_time() {
   for (const Instant until = scope_.now() + kPeersPatience;
        !(calendar_.bounds() && calendar_.now()) && scope_.now() < until;) {
     co_await scope_.sleep(kPeersPause);
   }
   const Result<> agreed = calendar_.check_agreed();
   if (!agreed) co_return error(agreed.error().code, "nothing is set: {}", agreed.error().message);
-  co_return calendar_.unix_ms();
+  co_return calendar_.now().map([](const snapshot::Calendar::Now& now) { return now.moment; });
 }
 
 template <typename Request>
@@ -249,10 +251,7 @@ net::Task<Result<OrderBook::Orders>> OverrideDesk::bid(pb::Order& change) {
   if (!claimed) co_return claimed;
   const pb::OverrideTable& table = (*claimed)->overrides();
   if (snapshot::highest_ballot(table, entry) > *ballot || !check_version(table, entry)) co_return claimed;
-  if (const pb::Override* copy = snapshot::find_copy(table, entry)) {
-    entry.mutable_about()->set_set_unix_ms(copy->about().set_unix_ms());
-    entry.mutable_about()->set_expires_unix_ms(copy->about().expires_unix_ms());
-  }
+  if (const pb::Override* copy = snapshot::find_copy(table, entry)) snapshot::copy_lifetime(*copy, entry);
   co_return co_await store(change);
 }
 

@@ -38,7 +38,7 @@ class OverrideDesk {
   net::Task<> answer(net::Call<In, Out> call, net::Task<Result<Out>> work);
 
   Result<map::Map> served_map() const;
-  net::Task<Result<int64_t>> sure_time();
+  net::Task<Result<Moment>> sure_time();
   // Gives the change its version.
   template <typename Request>
   net::Task<Result<>> number(snapshot::pb::Override& change, const Request& request, net::Exchange& exchange);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "snapshot/format.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/void_names.h"
@@ -67,7 +68,8 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
   const Result<> noted = co_await orders_.append(drawn);
   if (!noted) co_return noted;
 
-  const auto own = co_await snapshot::with_void_names(store_, manifest->overrides(), (*present)->overrides());
+  const pb::OverrideTable left = snapshot::overrides_to_carry(*manifest);
+  const auto own = co_await snapshot::with_void_names(store_, left, (*present)->overrides());
   if (!own) co_return error_of(own);
   const auto theirs = co_await snapshot::with_void_names(store_, (*present)->overrides(), *own);
   if (!theirs) co_return error_of(theirs);
@@ -123,7 +125,8 @@ net::Task<Result<>> OverrideRescue::order_again(const pb::Override& entry, const
     if (!roads && roads.error().code != Code::kNotFound) co_return error_of(roads);
     order.set_speeds(std::move(*speeds));
     if (roads) order.set_roads(std::move(*roads));
-    snapshot::use_fit(*order.mutable_override(), map_id);
+    // One that was kept aside through a switch has only an earlier map's fit.
+    if (snapshot::find_fit(entry, map_id) != nullptr) snapshot::use_fit(*order.mutable_override(), map_id);
   }
   spdlog::warn("entering the last change of override '{}' again, as the newest snapshots lack it",
                entry.about().name());

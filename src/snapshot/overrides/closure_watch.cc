@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "snapshot/overrides/calendar_steps.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
 
@@ -59,10 +59,11 @@ net::Task<> ClosureWatch::look(SnapshotPtr newest) {
   if (skimmed_.id() != newest->id()) skimmed_ = newest->manifest;
   const Result<OrdersRead> read = co_await skim_orders(store_, skimmed_);
   const std::optional<Calendar::Bounds> now = calendar_.bounds();
-  if (now && newest->rest() > 0s)
-    undo_calendar_steps(*skimmed_.mutable_overrides(), *now, stamp_from_ms(skimmed_.timeline().noted_stamp_ms()));
-  if (now) expire_overrides(*skimmed_.mutable_overrides(), now->earliest_ms);
-  const bool is_quiet = newest->rest() > 0s && now && read && !read->more && says_the_same(skimmed_, newest->manifest);
+  const Result<Calendar::Now> time = calendar_.now();
+  const bool is_timed = now && time;
+  if (is_timed) time_overrides(skimmed_, skimmed_.timeline(), *now, time->moment.stamp);
+  const bool is_quiet =
+      newest->rest() > 0s && is_timed && read && !read->more && says_the_same(skimmed_, newest->manifest);
   quiet_at_ = is_quiet ? scope_.now() : Instant::min();
   if (read && !std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides()))) {
     lacking_ = newest->id();

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include <functional>
 #include <map>
 
 #include "snapshot/map_history.h"
@@ -115,6 +116,22 @@ store::Coverage coverage_without(const store::RegionRead& read, std::span<const 
   return coverage;
 }
 
+net::Task<> drop_lost_blobs(store::StoreClient& store, pb::Override& entry) {
+  if (!is_active(entry)) co_return;
+  const bool speeds_lost = co_await store.is_blob_lost(entry.blob());
+  if (speeds_lost) {
+    spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
+    entry.mutable_about()->set_expires_unix_ms(0);
+    co_return end_override(entry);
+  }
+  const Result<std::string> roads = co_await get_override_roads(store, entry);
+  if (!roads && roads.error().code == Code::kNotFound) entry.clear_roads();
+  for (int fit = entry.fits_size() - 1; fit >= 0; --fit) {
+    const bool fit_lost = co_await store.is_blob_lost(entry.fits(fit).blob());
+    if (fit_lost) entry.mutable_fits()->DeleteSubrange(fit, 1);
+  }
+}
+
 }  // namespace
 
 bool says_the_same(pb::Manifest one, pb::Manifest other) {
@@ -126,6 +143,7 @@ bool says_the_same(pb::Manifest one, pb::Manifest other) {
     manifest->mutable_timeline()->clear_noted_stamp_ms();
     manifest->mutable_timeline()->clear_senders_lead_ms();
     manifest->mutable_timeline()->clear_has_heard_senders();
+    manifest->mutable_timeline()->clear_senders();
     pb::OverrideTable& table = *manifest->mutable_overrides();
     table.clear_coverage();
     table.clear_looming();
@@ -202,22 +220,10 @@ net::Task<Result<std::string>> get_override_roads(store::StoreClient& store, con
 }
 
 net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& table) {
-  table.clear_lapsed();
-  for (pb::Override& entry : *table.mutable_overrides()) {
-    if (!is_active(entry)) continue;
-    const bool speeds_lost = co_await store.is_blob_lost(entry.blob());
-    if (speeds_lost) {
-      spdlog::error("override '{}' is lost from every ingest node; set it again", entry.about().name());
-      entry.mutable_about()->set_expires_unix_ms(0);
-      continue;
-    }
-    const Result<std::string> roads = co_await get_override_roads(store, entry);
-    if (!roads && roads.error().code == Code::kNotFound) entry.clear_roads();
-    for (int fit = entry.fits_size() - 1; fit >= 0; --fit) {
-      const bool fit_lost = co_await store.is_blob_lost(entry.fits(fit).blob());
-      if (fit_lost) entry.mutable_fits()->DeleteSubrange(fit, 1);
-    }
-  }
+  for (pb::Override& entry : *table.mutable_overrides()) co_await drop_lost_blobs(store, entry);
+  auto& lapsed = *table.mutable_lapsed();
+  for (pb::Override& entry : lapsed) co_await drop_lost_blobs(store, entry);
+  lapsed.erase(std::remove_if(lapsed.begin(), lapsed.end(), std::not_fn(is_active)), lapsed.end());
 }
 
 }  // namespace kestrel::snapshot

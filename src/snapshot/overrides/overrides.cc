@@ -251,14 +251,17 @@ void void_versions(pb::OverrideTable& table, uint64_t through) {
   erase_if(*table.mutable_claims(), [&](const pb::OverrideClaim& claim) { return is_void(table, claim.version()); });
 }
 
+void end_override(pb::Override& entry) {
+  entry.clear_blob();
+  entry.clear_regions();
+  entry.clear_roads();
+  entry.clear_fits();
+}
+
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (is_pending(entry) && entry.about().start_unix_ms() <= unix_ms) entry.mutable_about()->set_in_effect(true);
-    if (entry.about().expires_unix_ms() > unix_ms) continue;
-    entry.clear_blob();
-    entry.clear_regions();
-    entry.clear_roads();
-    entry.clear_fits();
+    if (entry.about().expires_unix_ms() <= unix_ms) end_override(entry);
   }
 }
 

@@ -70,8 +70,9 @@ uint64_t highest_ballot(const pb::OverrideTable& table, const pb::Override& chan
 // How many other names are active or claimed.
 size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name);
 
-// Starts the overrides whose time has come, and ends those whose time is up. Their names are kept, to outvote earlier
-// changes that come late.
+// Its name is kept, to outvote earlier changes that come late.
+void end_override(pb::Override& entry);
+// Starts and ends overrides by the calendar alone, as below feature level 3. See lifetimes.h.
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
 // The highest version among the names and claims that have been kept for long enough. 0 if there are none.
 // The newest `spared` of those names do not count, nor do claims while fewer places than that are taken.

@@ -7,7 +7,7 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/overrides/calendar_steps.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/overrides/void_names.h"
@@ -223,7 +223,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   if (level_of(manifest) >= kClusterTimeLevel)
     extend_timeline(time->moment, time->resumed, calendar_.senders_lead_ms(time->moment), *manifest.mutable_timeline());
   const pb::Manifest without_news = kind == Kind::kExtra ? manifest : pb::Manifest{};
-  const Result<> entered = co_await enter_orders(round.basis, manifest);
+  const Result<> entered = co_await enter_orders(round.basis, *now, manifest);
   if (!entered) co_return entered;
   if (level_of(manifest) < kClusterTimeLevel)
     undate_vendors(time->set_back > 0ms ? Stamp::max() : time->resumed, *manifest.mutable_overrides());
@@ -256,7 +256,7 @@ pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandat
   return manifest;
 }
 
-net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& manifest) {
+net::Task<Result<>> Publisher::enter_orders(const Basis& basis, Calendar::Bounds calendar, pb::Manifest& manifest) {
   pb::OverrideTable& overrides = *manifest.mutable_overrides();
   const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
@@ -264,11 +264,7 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   if (blobs_lost_) co_await drop_lost_void_names(store_, overrides);
   if (blobs_lost_) co_await cut_lost_blobs_from_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
-  if (const auto now = calendar_.bounds()) {
-    if (level_of(manifest) >= kClusterTimeLevel)
-      undo_calendar_steps(overrides, *now, stamp_from_ms(manifest.timeline().noted_stamp_ms()));
-    expire_overrides(overrides, now->earliest_ms);
-  }
+  time_overrides(manifest, basis.committed().timeline(), calendar, stamp_from_ms(manifest.timeline().noted_stamp_ms()));
   const uint64_t settled = refused_versions_.settled(overrides.refused_through(), *read, scope_.now());
   if (may_have_forked_()) {
     const Result<> kept = co_await keep_void_names(store_, overrides, settled);

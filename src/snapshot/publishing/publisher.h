@@ -69,7 +69,7 @@ class Publisher {
   // Returns whether another leader has published since this node last looked.
   bool note_manifests(const store::Accepted& accepted);
   pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const;
-  net::Task<Result<>> enter_orders(const Basis& basis, pb::Manifest& manifest);
+  net::Task<Result<>> enter_orders(const Basis& basis, Calendar::Bounds calendar, pb::Manifest& manifest);
   net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);

@@ -7,30 +7,44 @@ from judge import ONSET, Highest
 PERIOD = 5
 
 
-def may_have_ended(judge, change, look, made_after=None):
-    """Whether the calendar can have been past the override's end when the look's snapshot was made.
+def all_were_down(judge, t0, t1):
+    state = judge.state(t0, t1, after=0)
+    return any(state.down >= set(members) for members in state.member_sets)
 
-    Unless `made_after` says so, that snapshot is taken to be as old as the look's age allows.
+
+def may_have_ended(judge, change, look, made_after=None):
+    """Whether the override can have had its time when the look's snapshot was made.
+
+    Only clocks that step forward while every ingest node is down count against it, as that looks just like a longer
+    outage. Unless `made_after` says so, the snapshot is taken to be as old as the look's age allows.
     """
     set_by = change.t1 if change.status == 200 else look.t1
-    end = change.t0 + judge.leads(change.t0, set_by)[0] + change.lasts - 1
+    end = change.t0 + change.lasts - 1
+    for step, lead in judge.steps:
+        is_set_meanwhile = step.t0 <= set_by and change.t0 <= step.t1
+        if lead < 0 and is_set_meanwhile and all_were_down(judge, step.ending, step.t1 + ONSET):
+            end += lead
     if end < look.t1:
         return True
     if made_after is None:
         # A marked answer's age is only a lower bound.
         made_after = change.t0 if look.degraded and not judge.at(look).calm else look.t0 - look.age / 1000 - PERIOD
-    for step, lead in judge.steps:
-        felt_until = step.t1 + ONSET
-        if step.t0 <= look.t1 and change.t0 <= felt_until and end < min(felt_until, look.t1) + lead:
-            if made_after <= felt_until or has_restarted_all(judge, step):
-                return True
-    return False
+    return any(
+        change.t0 <= step.begun + ONSET
+        and step.t0 <= look.t1
+        and made_after <= step.t1 + ONSET
+        and end < min(step.t1 + ONSET, look.t1) + lead
+        and all_were_down(judge, step.t0, step.begun + ONSET)
+        for step, lead in judge.steps
+    )
 
 
-def has_restarted_all(judge, step):
-    """Clocks that are wrong while every ingest node restarts can end an override for good."""
-    state = judge.state(step.t0, step.t1, after=0)
-    return any(state.down >= set(members) for members in state.member_sets)
+def uncounted_downtime(judge, change, look):
+    """How long all ingest nodes were down since the change, if the clocks, which alone can tell that, have stepped."""
+    if judge.leads(change.t0, look.t0) == (0, 0):
+        return 0
+    faults = [f for f in judge.faults if f.down and change.t0 <= f.t1 and f.t0 <= look.t0]
+    return sum(f.t1 - f.t0 + PERIOD for f in faults if all_were_down(judge, f.t0, f.t1))
 
 
 def overrides(judge):
@@ -94,8 +108,7 @@ def overrides(judge):
                     f"it shows change {step}, and {due.step} ({due.value}) was confirmed {x.t0 - due.t1:.1f} s before",
                 )
             if (c := by_step.get(step)) and judge.at(x).calm:
-                # One that was set while the calendar was ahead has a later end.
-                end = c.t1 + judge.leads(c.t0, c.t1)[1] + c.lasts
+                end = c.t1 + c.lasts + uncounted_downtime(judge, c, x)
                 if x.value == "free" != c.value:
                     has_ended = may_have_ended(judge, c, x, made_after=x.t0 - 10)
                     judge.timely("O1", has_ended, x, "it has not returned, though the clocks are right", ample=True)
