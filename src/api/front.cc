@@ -6,6 +6,7 @@
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "query/limits.h"
+#include "query/navigate/token.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
 
@@ -215,6 +216,7 @@ template <typename In, typename Out>
 void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Context context,
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
+  query::recall_avoid(maps_, request);
   const Served& served = served_now(per_loop_.at(&exchange.loop()));
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
   context.floor = awaited_floor(request, served.snapshot);

@@ -82,10 +82,19 @@ class Clients(ClusterTest):
         self.assertNotIn(route.progress.token, ("", planned))
         self.assertEqual(rest.progress, route.progress)
 
-    def test_python_leaves_out_the_legs_to_stops_that_were_made(self):
+    def test_python_keeps_the_leg_to_a_dropped_stop_until_the_driver_has_passed_it(self):
+        client, (here, there) = self.python_client(), self.places[:2]
+        from kestrel_client import Point
+
+        route = client.route([Point(*here, unix_ms=1_800_000_000_000), there, here])
+        cancelled = client.navigate(Point(*here, unix_ms=1_800_000_004_000), here, route)
+        self.assertEqual((cancelled.problem, cancelled.remaining), ("", route.duration))
+        self.assertEqual((cancelled.change_route, cancelled.best.duration), (True, 0))
+
+    def test_python_leaves_out_the_legs_to_stops_that_were_made_if_it_has_no_token(self):
         client, (here, there) = self.python_client(), self.places[:2]
         route = client.route([here, there, here])
-        to_stop = route.leg_segments[0]
+        to_stop, route.progress.token = route.leg_segments[0], ""
         # A node refuses these, if they are sent.
         route.segments[:to_stop] = [2**31] * to_stop
         advice = client.navigate(there, here, route)

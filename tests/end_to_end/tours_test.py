@@ -125,6 +125,14 @@ class RandomTours(TourTest):
                     self.assertEqual(times(own["best"]), times(route))
                     self.assertEqual(times(own["current"]), times(route))
 
+    def test_navigate_remembers_the_roads_that_its_route_avoids(self):
+        request, route = next(tour for tour in self.tours(30) if "avoid" in tour[0])
+        call = navigation(request, route)
+        del call["avoid"]
+        in_batch = self.call("Batch", {"calls": [{"navigate": call}]})["results"][0]["navigate"]
+        for advice in self.call("Navigate", call), in_batch:
+            self.assertIn("no-motorway", advice["snapshot"]["metric"])
+
     def test_a_batch_gives_plain_navigate_calls_their_own_answers(self):
         chance, calls = random.Random(3), []
         for middle in self.middles * 3:

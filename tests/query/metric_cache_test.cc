@@ -57,6 +57,17 @@ TEST_F(MetricCacheTest, APartInUseOutlastsAFloodThatStaysWithinTheBudget) {
   EXPECT_EQ(cache.in_demand(now), (std::map<MetricId, std::vector<RegionId>>{{key_of(0).metric, {kRegion}}}));
 }
 
+TEST_F(MetricCacheTest, ATourOfManyDaysLeavesOneDayOfItsSlotsHoweverLargeTheBudget) {
+  MetricCache roomy{1000 * kPartBytes};
+  const auto add_to_roomy = [&](int slot) {
+    return roomy.add(key_of(slot), std::make_unique<MetricPart>(MetricPart{.bytes = kPartBytes}), now += 10ms);
+  };
+  for (int slot = 0; slot < 100; ++slot) add_to_roomy(slot)->note_use(now += 5s);
+  EXPECT_EQ(roomy.bytes_alive(), 100 * kPartBytes) << "those that are used again stay";
+  for (int slot = 100; slot < 600; ++slot) add_to_roomy(slot)->note_use(now);
+  EXPECT_EQ(roomy.bytes_alive(), 148 * kPartBytes);
+}
+
 TEST(MetricCache, FavouredMetricsGoBeyondTheBudgetOnlyIntoRoomThatTheRegionsLeave) {
   const MetricId kept = *MetricId::parse("no-toll");
   MetricCache cache{100, 400, {kept}};

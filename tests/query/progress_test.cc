@@ -1,10 +1,12 @@
 // What Navigate's token keeps, what a bad one does, and how a route outlasts its map.
+#include <gmock/gmock.h>
+
 #include "base/random.h"
 #include "client/fixes.h"
 #include "client/journey.h"
 #include "closures/arrival_copies.h"
 #include "import/read_osm.h"
-#include "query/closures.h"
+#include "query/ruled_town.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -176,6 +178,154 @@ TEST(Progress, TheFixAfterAStrayIsOnTheRouteWhereverThatLay) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ASSERT_EQ(reply.current().problem(), "");
     EXPECT_NEAR(reply.current().distance_m(), 1400 - (kStray + 1) * step_s * speed_m_s, 2);
+  }
+}
+
+// The route turns round at C. The driver does so well before that, and drives or stands on the way back.
+TEST(Progress, FixesThatAgreeFindADriverWhoHasTakenAShortCut) {
+  const test::Town town{"A-------------------B---------------------------------------C"};
+  Closures open{town.map(), {}};
+  const auto at = [&](const char* name, double metres) {
+    return point_on(town.map(), town.position(name, metres / 2000), true);
+  };
+  const v1::RouteRequest asked =
+      asking_for({at("BC", 10), at("BC", 1990), point_on(town.map(), town.position("BA", 0.9), true)}, true);
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random{seed};
+    const int step_s = 1 + static_cast<int>(random.below(30));
+    const double turns_m = random.uniform(900, 1200), speed_m_s = seed % 4 == 0 ? 0 : random.uniform(6, 10);
+    client::Journey journey = journey_on(town.map(), asked, route);
+    journey.make_stop();
+    int64_t unix_ms = kSetsOffMs;
+    const auto left_m = [&](v1::Point position, int after_s) {
+      position.set_unix_ms(unix_ms += int64_t{1000} * after_s);
+      const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+      journey.take(reply);
+      return reply.current().distance_m();
+    };
+    left_m(at("BC", 10), 0);
+    ASSERT_NEAR(left_m(at("BC", turns_m), 120), 4900 - turns_m, 2);
+    // The first fix on the way back lies beyond any error of the last on the way out.
+    double back_m = 2100 - turns_m, told_m = 0;
+    for (int fix = 0; fix < 3; ++fix) told_m = left_m(at("CB", back_m += speed_m_s * step_s), step_s);
+    EXPECT_NEAR(told_m, 2900 - back_m, 2) << "seed " << seed;
+  }
+}
+
+TEST(Progress, ThreeFixesThatAgreeTakeADriverOffTheRouteHoweverFarAway) {
+  const test::Town town{"A---------------------------------------B"};
+  Closures open{town.map(), {}};
+  const v1::Point start = point_on(town.map(), town.position("AB", 0.2), true);
+  const v1::RouteRequest asked = asking_for(
+      {point_on(town.map(), town.position("AB", 0.1), true), point_on(town.map(), town.position("AB", 0.9), true)});
+  for (const int step_s : {2, 4, 10}) {
+    client::Journey journey = journey_on(town.map(), asked, value_or_fail(open.solve<RouteJob>(asked)));
+    for (int fix = 0; fix <= 3; ++fix) {
+      v1::Point position;
+      const Coordinate place = Plane{client::place_of(start)}.to_coordinate({10.0 * fix, fix == 0 ? 0.0 : 900});
+      client::write_fix({kSetsOffMs + int64_t{1000} * fix * step_s, place}, position);
+      const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+      journey.take(reply);
+      // Two may be enough, if they come in quick succession or a car could have made them.
+      if (fix == 2) continue;
+      EXPECT_EQ(reply.current().problem(), fix == 3 ? "off_route" : "") << fix << " at " << step_s << " s";
+    }
+  }
+}
+
+// A caller may leave out the leg to a stop that it has dropped, though the stop was cancelled and not made.
+TEST(Progress, ALegThatIsLeftOutTakesNoDriverToItsEnd) {
+  const test::Town town{"A-------------------B-------------------C-------D"};
+  Closures open{town.map(), {}};
+  const auto at = [&](const char* name, double share, int second) {
+    v1::Point point = point_on(town.map(), town.position(name, share), true);
+    point.set_unix_ms(kSetsOffMs + int64_t{1000} * second);
+    return point;
+  };
+  const v1::RouteRequest asked = asking_for({at("AB", 0.1, 0), at("CD", 0.1, 0), at("CD", 0.9, 0)});
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  client::Journey journey = journey_on(town.map(), asked, route);
+  journey.make_stop();
+  v1::NavigateRequest request = journey.request_at(at("AB", 0.14, 4));
+  EXPECT_NEAR(value_or_fail(open.navigate(request)).current().distance_m(), 2220, 2);
+  request.mutable_segments()->erase(request.segments().begin(),
+                                    request.segments().begin() + route.legs(0).segment_count());
+  const v1::NavigateResponse reply = value_or_fail(open.navigate(request));
+  EXPECT_EQ(reply.current().problem(), "off_route");
+  EXPECT_NEAR(reply.best().distance_m(), 2220, 2);
+}
+
+// Roads are closed after the route was planned, and the caller drops any number of its stops.
+TEST(Progress, AClosedRoadAheadShowsWhetherItsStopIsKeptOrDropped) {
+  int shown = 0, after_stop = 0;
+  for (uint64_t seed = 1; seed <= ruled_towns(40) && !HasFailure(); ++seed) {
+    RuledTown town{seed};
+    const map::Map& map = town.map;
+    const auto is_closed = [&](SegmentId id) { return Random{seed, map.segment(id).road.value}.chance(0.04); };
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (is_closed(id)) closed.push_back(id);
+    }
+    Closures before{map, {}}, after{map, closed};
+    for (int call = 0; call < 100; ++call) {
+      SCOPED_TRACE(fmt::format("seed {}, call {}", seed, call));
+      const v1::RouteRequest asked = town.random_route();
+      const Result<v1::RouteResponse> route = before.solve<RouteJob>(asked);
+      if (!route) continue;
+      // A driver who starts on a closed road may follow its way out.
+      const std::vector<SegmentId> segments = closures::all_on_map(map, route->segments());
+      bool is_out = false, drives_closed = false;
+      for (size_t first = 0; const v1::Leg& leg : route->legs()) {
+        const map::Path path{std::span{segments}.subspan(first, leg.segment_count()),
+                             client::position_of(leg.start()).offset, client::position_of(leg.end()).offset};
+        for (size_t at = 0; at < path.segments.size(); ++at) {
+          if (path.length_cm(map, at) == 0) continue;
+          after_stop += is_out && !drives_closed && at == 0 && is_closed(path.segments[at]) ? 1 : 0;
+          drives_closed |= is_out && is_closed(path.segments[at]);
+          is_out |= !is_closed(path.segments[at]);
+        }
+        first += leg.segment_count();
+      }
+      client::Journey journey = journey_on(map, asked, *route);
+      for (int dropped = 0; dropped + 1 < asked.points_size(); ++dropped, journey.make_stop()) {
+        const v1::NavigateRequest request = journey.request_at(asked.points(0));
+        EXPECT_EQ(value_or_fail(before.navigate(request)).current().problem(), "") << dropped;
+        const Result<v1::NavigateResponse> reply = after.navigate(request);
+        if (!reply || !drives_closed) continue;
+        // Where the route comes back to its start, the driver may be taken to have made the stops.
+        EXPECT_LT(reply->current().distance_m(), route->distance_m() - 1) << dropped;
+        shown += reply->current().problem().empty() ? 0 : 1;
+      }
+    }
+  }
+  EXPECT_GT(shown, 1000);
+  EXPECT_GT(after_stop, 10);
+}
+
+TEST(Progress, TheTokenRemembersTheRoadsThatItsRouteAvoids) {
+  const test::Town town{"A-B-C"};
+  const map::Library maps{town.map()};
+  overlay::Costs costs = Closures{town.map(), {}}.costs();
+  overlay::Search search;
+  const v1::RouteRequest asked = asking_for(
+      {point_on(town.map(), town.position("AB", 0.5), true), point_on(town.map(), town.position("BC", 0.5), true)});
+  costs.barriers.set_avoided({Avoid::kToll | Avoid::kFerry});
+  RouteJob plan{costs, asked};
+  ASSERT_TRUE(plan.solve_here(costs, search));
+  client::Journey journey = journey_on(town.map(), asked, value_or_fail(plan.reply()));
+  for (int call = 0; call < 2; ++call) {
+    v1::BatchRequest batch;
+    v1::NavigateRequest& request = *batch.add_calls()->mutable_navigate() = journey.request_at(asked.points(0));
+    (*batch.add_calls()->mutable_navigate() = request).add_avoid("motorway");
+    (*batch.add_calls()->mutable_navigate() = request).mutable_segments()->RemoveLast();
+    recall_avoid(maps, batch);
+    EXPECT_THAT(request.avoid(), testing::ElementsAre("toll", "ferry"));
+    EXPECT_THAT(batch.calls(1).navigate().avoid(), testing::ElementsAre("motorway"));
+    EXPECT_THAT(batch.calls(2).navigate().avoid(), testing::IsEmpty()) << "it is another route's";
+    NavigateJob job{costs, request};
+    ASSERT_TRUE(job.solve_here(costs, search));
+    journey.take(value_or_fail(job.reply()));
   }
 }
 

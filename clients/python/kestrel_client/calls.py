@@ -276,11 +276,16 @@ class NavigateCall:
         )
         has_stops = not isinstance(stops, Sized) or len(stops) > 0
         ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
-        legs_left = progress.segments or route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
+        # An empty `avoid` would mean the one that the token remembers.
+        lifts_avoid = self.avoid is not None and len(self.avoid) == 0 and bool(route.snapshot.avoid)
+        token = "" if lifts_avoid else progress.token
+        # A stop that is no longer listed may have been cancelled, and the token tells whether the driver was there.
+        first = 0 if token else -sum(route.leg_segments[-1 - len(ahead) :])
+        legs_left = progress.segments or route.segments[first:]
         with checked():
             request = pb.NavigateRequest(position=start, destination=end, segments=legs_left, stops=ahead)
             request.with_steps, request.with_range = bool(self.steps), bool(self.with_range)
-            request.map, request.progress = progress.map or route.snapshot.map, progress.token
+            request.map, request.progress = progress.map or route.snapshot.map, token
             request.profile = on_wire(route.snapshot.profile if self.profile is None else self.profile)
             request.continue_straight = bool(self.continue_straight)
             if self.min_saving is not None:

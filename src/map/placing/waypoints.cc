@@ -49,14 +49,15 @@ SegmentId model_by_turns(const Map& map, SegmentId arrived) {
 }
 
 // Whether a segment lies within the junction at a place.
-bool is_link_at(const Map& map, SegmentId id, Coordinate place) {
+bool is_link_at(const Map& map, SegmentId id, Coordinate place, uint32_t within_cm = kOneJunctionCm) {
   const Segment& segment = map.segment(id);
   return segment.length_cm < 100 * kSnapRule.junction_m &&
-         distance_m(map.junction(segment.head), place) * 100 <= kOneJunctionCm;
+         distance_m(map.junction(segment.head), place) * 100 <= within_cm;
 }
 
 // The snap's positions that a car can get to from one of them without leaving the place.
-Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& snap, Position arrival) {
+Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& snap, Position arrival,
+                      uint32_t junction_cm = kOneJunctionCm) {
   std::vector<Position> reached{arrival};
   const auto reach = [&](Position at) {
     if (at.segment.valid() && std::ranges::find(reached, at) == reached.end()) reached.push_back(at);
@@ -65,7 +66,7 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
   // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
   for (size_t next = 0; next < reached.size(); ++next) {
     const Position at = reached[next];
-    const bool is_link = is_link_at(map, at.segment, snap.place);
+    const bool is_link = is_link_at(map, at.segment, snap.place, junction_cm);
     for (const Position own : snap.positions()) {
       if (own == at || (is_link && own.segment == at.segment)) departures.add(own);
     }
@@ -236,6 +237,12 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
     }
   }
   return halts;
+}
+
+bool may_halt_and_leave(const Map& map, const MapBarriers& barriers, Position arrival, Position departure) {
+  // The stop's own place is not known, and may be as far from the arrival as the junction is wide.
+  const Snap there{.place = pose_at(map, arrival).place, .count = 1, .slots = {departure}};
+  return departures_after(map, barriers, there, arrival, 2 * kOneJunctionCm).placed();
 }
 
 Snap start_after_stop(const Map& map, const MapBarriers& barriers, const SnapRule& rule, Position arrived,

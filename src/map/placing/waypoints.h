@@ -52,8 +52,11 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
 // is still bound by it, unless that leaves it no way on. Each position of append_arrivals then has exactly one.
 std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap, const SnapRule& rule);
 
-// Where the next leg of a tour starts, for a car that has stopped at `arrived`: at the departures of its halt, as after
-// a waypoint. `own` is the stop as a start, which may lie elsewhere if barriers have moved the stop.
+// Whether open turns and turning round take a car from one position of a stop to another. Both are on originals.
+bool may_halt_and_leave(const Map& map, const MapBarriers& barriers, Position arrival, Position departure);
+
+// Where version 6 of the rule starts the next leg of a tour, for a car that has stopped at `arrived`. `own` is the stop
+// as a start, which may lie elsewhere if barriers have moved the stop.
 Snap start_after_stop(const Map& map, const MapBarriers& barriers, const SnapRule& rule, Position arrived,
                       bool goes_straight, const Snap& own);
 

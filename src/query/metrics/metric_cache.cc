@@ -2,6 +2,8 @@
 
 #include <tbb/parallel_for.h>
 
+#include <ranges>
+
 #include "overlay/border_floor.h"
 #include "snapshot/weights/metric_recipe.h"
 
@@ -12,6 +14,9 @@ constexpr Duration kLongestIdle = 10min;
 // A part that was used this lately is renewed. A slot is renewed far less often than the live costs are.
 constexpr Duration kLately = 15s;
 constexpr Duration kLatelyForSlot = 60s;
+// One tour of many days drives in hundreds of slots, and would fill any budget with parts that nothing uses again. So a
+// region keeps at most a day of such slots.
+constexpr size_t kMostSlotsUsedOnce = 48;
 
 bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
   return part.border && live.costs.regions.ids().contains(key.region) &&
@@ -190,9 +195,7 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
                         entry.used() > now - kLatelyForSlot);
     return stays ? Instant::max() : entry.rank();
   };
-  while (bytes_kept() + bytes > limit_for(spared.metric) && entries_.size() > entries_.count(spared)) {
-    const auto least = std::ranges::min_element(entries_, {}, rank);
-    if (rank(*least) == Instant::max()) return Room::kNone;
+  const auto drop = [&](auto least) {
     const Key key = least->first;
     if (salvage != nullptr && key.region == spared.region && key.metric.slot && spared.metric.slot)
       *salvage = least->second.parts.back()->costs;
@@ -200,6 +203,18 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
     drop_views_if([&](const Staged& view) {
       return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
     });
+  };
+  auto used_once = entries_ | std::views::filter([&](const auto& one) {
+                     return one.first.region == spared.region && one.first.metric.slot &&
+                            !is_favoured(one.first.metric) && !one.second.is_in_use_since({}) &&
+                            rank(one) != Instant::max();
+                   });
+  if (std::cmp_greater_equal(std::ranges::distance(used_once), kMostSlotsUsedOnce))
+    drop(std::ranges::min_element(used_once, {}, rank).base());
+  while (bytes_kept() + bytes > limit_for(spared.metric) && entries_.size() > entries_.count(spared)) {
+    const auto least = std::ranges::min_element(entries_, {}, rank);
+    if (rank(*least) == Instant::max()) return Room::kNone;
+    drop(least);
   }
   const bool has_room = bytes_alive() + bytes <= limit_for(spared.metric) || bytes_alive() == bytes_kept();
   return has_room ? Room::kNow : Room::kOnceCallsHaveEnded;

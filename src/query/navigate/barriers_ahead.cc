@@ -1,8 +1,9 @@
 #include "query/navigate/barriers_ahead.h"
 
 #include "closures/open_places.h"
+#include "map/geometry.h"
 #include "map/open_turns.h"
-#include "query/points.h"
+#include "query/route/stops.h"
 
 namespace kestrel::query {
 namespace {
@@ -78,12 +79,34 @@ bool allows_leg(const map::Map& map, const map::MapBarriers& barriers, const map
   return true;
 }
 
+bool allows_leaving(const map::Map& map, const map::MapBarriers& barriers, const map::SnapRule& rule,
+                    map::Position arrived, const map::Path& next) {
+  // A leg that starts at the end of a segment leaves by one of its own turns.
+  if (!barriers.any() || next.length_cm(map, 0) == 0) return true;
+  const map::Position here{map.original_of(arrived.segment), arrived.offset};
+  map::Snap standing{.place = map::pose_at(map, here).place, .count = 1, .slots = {here}};
+  if (map::is_closed(map, barriers, here.segment)) {
+    standing = off_closed_road(map, barriers, rule, standing);
+    if (here.offset > 0) standing.add(here);
+  }
+  const map::Position departure{map.original_of(next.segments.front()), next.start_offset};
+  return std::ranges::count(map::open_turns(map, barriers, arrived.segment), next.segments.front()) > 0 ||
+         std::ranges::any_of(standing.positions(),
+                             [&](map::Position at) { return map::may_halt_and_leave(map, barriers, at, departure); });
+}
+
 bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const {
   const auto allows = [&](const map::Path& leg) {
     return allows_leg(map_, costs_.barriers, leg,
                       weights_left.subspan(leg.segments.data() - progress_.remainder.segments.data()));
   };
-  return progress_.may_leave_stops && allows(progress_.remainder) && std::ranges::all_of(progress_.later_legs, allows);
+  const std::vector<map::Path>& later = progress_.later_legs;
+  for (size_t stop = rule_.version >= 7 ? 0 : progress_.dropped_stops; stop < later.size(); ++stop) {
+    const map::Path& before = stop == 0 ? progress_.remainder : later[stop - 1];
+    if (!allows_leaving(map_, costs_.barriers, rule_, {before.segments.back(), before.end_offset}, later[stop]))
+      return false;
+  }
+  return allows(progress_.remainder) && std::ranges::all_of(later, allows);
 }
 
 }  // namespace kestrel::query

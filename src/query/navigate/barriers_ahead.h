@@ -9,6 +9,9 @@ namespace kestrel::query {
 uint64_t time_of_leg(const map::Map& map, const map::Path& leg, std::span<const map::Weight> weights);
 bool allows_leg(const map::Map& map, const map::MapBarriers& barriers, const map::Path& leg,
                 std::span<const map::Weight> weights);
+// Whether barriers let a car that has stopped at `arrived` set off on its next leg.
+bool allows_leaving(const map::Map& map, const map::MapBarriers& barriers, const map::SnapRule& rule,
+                    map::Position arrived, const map::Path& next);
 
 // Borrows its arguments. The progress must have a remainder.
 class BarriersAhead {
@@ -25,7 +28,8 @@ class BarriersAhead {
   std::optional<size_t> start_of_way_out() const;
   // Whether the driver is on a closed road, and is to leave it backwards.
   bool must_go_back(const v1::RouteResponse& best) const;
-  // Every one that is left. Takes the weights of Progress::segments_left().
+  // Every one that is left, and the way on from each stop, whether the call still lists that or not.
+  // Takes the weights of Progress::segments_left().
   bool allow_turns(std::span<const map::Weight> weights_left) const;
 
  private:

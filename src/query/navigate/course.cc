@@ -3,6 +3,7 @@
 #include <memory_resource>
 #include <unordered_map>
 
+#include "client/methods.h"
 #include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
@@ -22,14 +23,19 @@ constexpr float kNeedlessWay = 4;
 constexpr float kBeforeStart = 0.15;
 
 // Where a route to the destination may end, likeliest first.
-std::vector<map::Position> ends_at(const Ground& ground, const map::Pin& destination, const map::Snap& asked,
-                                   const map::Snap& moved) {
-  std::vector<map::Position> ends{asked.positions().begin(), asked.positions().end()};
-  ends.insert(ends.end(), moved.positions().begin(), moved.positions().end());
-  for (const map::NearPosition& near : map::positions_near(ground.map, destination, kOnRouteWithinM))
-    ends.push_back(near.position);
-  return ends;
-}
+struct Ends {
+  Ends(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& destination)
+      : moved(map::snap(map, destination)), all(moved.positions().begin(), moved.positions().end()) {
+    if (barriers.any()) closures::end_clear_of(map, barriers, destination, moved);
+    all.insert(all.end(), moved.positions().begin(), moved.positions().end());
+    for (const map::NearPosition& near : map::positions_near(map, destination, kOnRouteWithinM))
+      all.push_back(near.position);
+  }
+
+  // As barriers place it.
+  map::Snap moved;
+  std::vector<map::Position> all;
+};
 
 bool is_among(const map::Map& map, std::span<const map::Position> places, SegmentId segment, uint16_t offset) {
   return std::ranges::count(places, map::Position{map.original_of(segment), offset}) > 0;
@@ -51,7 +57,7 @@ bool was_asked(const pb::Token& token, const map::Pin& point, size_t legs_after)
 // The token's legs, or none unless they can be driven and their last ones lead to these stops and ends.
 std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token, std::span<const SegmentId> route,
                                     std::span<const map::Pin> stops, const map::Pin& destination,
-                                    std::span<const map::Position> ends) {
+                                    std::span<const map::Position> ends, bool is_tour) {
   std::vector<map::Path> legs;
   size_t after = 0;
   for (auto leg = token.legs().rbegin(); leg != token.legs().rend() && after < route.size(); ++leg) {
@@ -66,9 +72,16 @@ std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token
   std::ranges::reverse(legs);
   if (legs.size() <= stops.size()) return {};
   if (ground.is_bygone) return legs;
-  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset) && !was_asked(token, destination, 0)) return {};
+  // A tour's points beyond the next are placed under the barriers of their own legs, where Tour checks them.
+  const auto leads_as_asked = [&](const map::Pin& point, size_t legs_after) {
+    if (!was_asked(token, point, legs_after)) return false;
+    return ground.rule.version < 7 || (is_tour && legs_after < stops.size()) ||
+           lies_at(ground.map, ground.barriers, point, legs_after == 0 ? Role::kEnd : Role::kWaypoint,
+                   legs.rbegin()[static_cast<ptrdiff_t>(legs_after)].segments.back());
+  };
+  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset) && !leads_as_asked(destination, 0)) return {};
   for (size_t stop = 0, leg = legs.size() - 1 - stops.size(); stop < stops.size(); ++stop, ++leg) {
-    if (was_asked(token, stops[stop], stops.size() - stop)) continue;
+    if (leads_as_asked(stops[stop], stops.size() - stop)) continue;
     const std::vector<map::Position> places = places_of_stop(ground.map, ground.barriers, stops[stop]);
     if (!is_among(ground.map, places, legs[leg].segments.back(), legs[leg].end_offset) ||
         !is_among(ground.map, places, legs[leg + 1].segments.front(), legs[leg + 1].start_offset)) {
@@ -169,15 +182,13 @@ std::optional<Course> read_course(const Ground& ground, const v1::NavigateReques
                                   std::span<const SegmentId> route, const Remembered* remembered) {
   const map::Map& map = ground.map;
   const map::Pin destination = ground.pin_of(request.destination(), Role::kEnd);
-  const map::Snap asked = map::snap(map, destination);
-  map::Snap moved = asked;
-  if (ground.barriers.any()) closures::end_clear_of(map, ground.barriers, destination, moved);
-  const std::vector<map::Position> ends = ends_at(ground, destination, asked, moved);
+  const auto [moved, ends] = Ends{map, ground.barriers, destination};
   std::vector<map::Pin> stops;
   for (const v1::Point& stop : request.stops()) stops.push_back(ground.pin_of(stop, Role::kWaypoint));
 
   Course course;
-  if (remembered != nullptr) course.legs = planned_legs(ground, remembered->token, route, stops, destination, ends);
+  if (remembered != nullptr)
+    course.legs = planned_legs(ground, remembered->token, route, stops, destination, ends, client::has_dwells(request));
   course.is_as_planned = !course.legs.empty();
   if (!course.is_as_planned) {
     const auto end = std::ranges::find(ends, map.original_of(route.back()), &map::Position::segment);
@@ -195,9 +206,13 @@ std::optional<Course> read_course(const Ground& ground, const v1::NavigateReques
     const size_t first = course.legs[course.next].segments.data() - course.segments.data();
     course.signs.push_back({first, 0, kCallersWord});
   }
-  for (size_t stop = 0, leg = course.next; stop < stops.size() && course.may_leave_stops; ++stop, ++leg)
-    course.may_leave_stops = may_go_on(map, ground.barriers, stops[stop], course.legs[leg], course.legs[leg + 1]);
   return course;
+}
+
+bool lies_at(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& point, Role role, SegmentId last) {
+  const std::vector<map::Position> places =
+      role == Role::kEnd ? Ends{map, barriers, point}.all : places_of_stop(map, barriers, point);
+  return std::ranges::count(places, map.original_of(last), &map::Position::segment) > 0;
 }
 
 size_t without_hiding_stops(const Ground& ground, const Course& course, size_t passed) {

@@ -13,6 +13,7 @@ namespace kestrel::query {
 struct Ground {
   const map::Map& map;
   const map::MapBarriers& barriers;
+  const map::SnapRule& rule;
   std::function<map::Pin(const v1::Point&, Role)> pin_of;
   // The map is no longer served, so where closures moved the route's points is not known. A token is then believed.
   bool is_bygone = false;
@@ -47,13 +48,15 @@ struct Course {
   // Whether the legs come from a token. If not, a stop that has been made may hide in the first.
   bool is_as_planned = false;
   bool may_end_either_way = false;
-  // Whether closures and timed rules let the driver go on from each stop ahead.
-  bool may_leave_stops = true;
 };
 
 // Nothing unless the route makes the request's stops and ends at its destination. `remembered` may be null.
 std::optional<Course> read_course(const Ground& ground, const v1::NavigateRequest& request,
                                   std::span<const SegmentId> route, const Remembered* remembered);
+
+// Whether a leg to a stop or to the destination may end on a segment: where it was asked for, or where barriers move
+// it.
+bool lies_at(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& point, Role role, SegmentId last);
 
 // How many of the first `passed` segments a caller without a token can leave out, and still show its stops.
 size_t without_hiding_stops(const Ground& ground, const Course& course, size_t passed);

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "closures/open_places.h"
-#include "map/open_turns.h"
 #include "map/placing/waypoints.h"
 
 namespace kestrel::query {
@@ -117,21 +116,6 @@ std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarrier
   Splitter splitter{map, route};
   for (const map::Pin& stop : stops) splitter.add_stop(places_of_stop(map, barriers, stop));
   return splitter.legs();
-}
-
-bool may_go_on(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop, const map::Path& to_stop,
-               const map::Path& from_stop) {
-  const SegmentId arrival = to_stop.segments.back(), departure = from_stop.segments.front();
-  if (!barriers.any() || from_stop.length_cm(map, 0) == 0 ||
-      std::ranges::count(map::open_turns(map, barriers, arrival), departure) > 0)
-    return true;
-  const auto has = [&](const map::Snap& side, SegmentId id) {
-    return std::ranges::any_of(side.positions(),
-                               [&](map::Position at) { return map.original_of(at.segment) == map.original_of(id); });
-  };
-  return std::ranges::any_of(halts_for(map, barriers, stop), [&](const map::Halt& halt) {
-    return has(halt.arrivals, arrival) && has(halt.departures, departure);
-  });
 }
 
 bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure) {

@@ -18,8 +18,4 @@ std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarrier
 // Whether one leg may end on a segment and the next start on another.
 bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure);
 
-// Whether closures and timed rules allow the step from one leg to the next.
-bool may_go_on(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop, const map::Path& to_stop,
-               const map::Path& from_stop);
-
 }  // namespace kestrel::query

@@ -95,7 +95,6 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
   if (std::vector<map::Path>& later = trip_.progress.later_legs; client::has_dwells(request) && !later.empty()) {
     untimed_legs_.assign(later.begin() + static_cast<ptrdiff_t>(progress().dropped_stops), later.end());
     later.resize(progress().dropped_stops);
-    trip_.progress.may_leave_stops = true;
   }
   best_.emplace(costs, *best_request_, rule,
                 RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
@@ -303,6 +302,7 @@ void NavigateJob::hand_on(const SegmentId* first_needed, v1::Remainder& remainde
   if (!has_level_3()) return client::has_dwells(request_) ? void() : remainder.clear_legs();
   pb::Token token = progress().token;
   token.set_continue_straight(trip_.continue_straight);
+  if (has_level_4()) token.set_avoid(costs_.barriers.avoided().kinds);
   *token.mutable_asked_stops() = trip_.asked_stops;
   set_sent(segments, passed, token);
   remainder.set_progress(text_of(map_, token));

@@ -54,6 +54,7 @@ class NavigateJob {
   void hand_on(const SegmentId* first_needed, v1::Remainder& remainder) const;
   // A node of 0.10.0 refuses the fields that it does not know, also in a reply that it passes on.
   bool has_level_3() const { return rule_.version >= 6; }
+  bool has_level_4() const { return rule_.version >= 7; }
   const Progress& progress() const { return trip_.progress; }
   uint64_t leg_ms(const map::Path& leg) const;
   // Takes a tail of the remainder, and adds the later legs.

@@ -78,9 +78,12 @@ class Follower {
     RouteFilter::State state = restored(line);
     state.is_followed |= fixes_.size() > 1;
     const bool knows_place = !state.on_route.empty() || state.off_route;
-    const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_;
+    // A stray does not come again and again, so a car may stand there.
+    const bool may_stand = has_level_4() && !state.on_route.empty() && state.on_route.front().held_s > 0 &&
+                           fixes_.back().unix_ms > last_fix_->unix_ms;
+    const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_ || may_stand;
     const bool may_be_early = !knows_place || (fixes_.size() > 1 && state.last_fix->unix_ms == 0);
-    RouteFilter filter{line, course_, std::move(state), may_be_early};
+    RouteFilter filter{line, course_, std::move(state), may_be_early, has_level_4()};
     if (has_news) {
       for (const match::Fix& fix : std::span{fixes_}.first(fixes_.size() - 1)) filter.step(fix);
       filter.step(fixes_.back(), starts(line, knows_place));
@@ -93,6 +96,16 @@ class Follower {
   }
 
  private:
+  bool has_level_4() const { return ground_.rule.version >= 7; }
+
+  // Whether the car can have got to a place since the token's fix. The new fix may be a stray, so only its time counts.
+  bool may_have_reached(const RouteLine& line, const Spot& spot) const {
+    const int64_t elapsed_ms = fixes_.front().unix_ms - last_fix_->unix_ms;
+    return last_fix_->unix_ms == 0 || elapsed_ms <= 0 ||
+           distance_between(line.to_metres(last_fix_->place), spot.at) <=
+               kFastestCarMS * static_cast<double>(elapsed_ms) / 1000 + kFurthestFromRouteM;
+  }
+
   // Leaves those that the token has not seen.
   void choose_fixes() {
     const Coordinate now = fixes_.back().place;
@@ -138,13 +151,14 @@ class Follower {
     const pb::Token& token = remembered_->token;
     const size_t size = course_.segments.size();
     for (const pb::Token::Place& place : token.places() | std::views::take(RouteFilter::kMostHypotheses + 1)) {
-      // A caller who leaves out the leg to a stop has come to the end of it.
+      // A caller who leaves out the leg to a stop has come to the end of it, unless that stop was cancelled.
       const bool is_left_out = place.segments() > size;
       const size_t index = is_left_out ? 0 : size - place.segments();
       const bool is_known = std::min<size_t>(place.segments(), size) <= remembered_->known_segments;
       has_lost_places_ |= is_left_out || !is_known || index >= line.size();
       if (!is_known || index >= line.size()) continue;
       const Spot spot = line.spot_at(index, is_left_out ? 0 : static_cast<uint16_t>(place.offset()));
+      if (is_left_out && has_level_4() && !may_have_reached(line, spot)) continue;
       const double ahead_m =
           is_left_out ? 0 : std::clamp<double>(place.reached_dm() / 10.0, -kFurthestFromRouteM, kFurthestFromRouteM);
       const Hypothesis one{spot, spot.along_m + ahead_m, place.cost() / 100.0, place.held_ms() / 1000.0};
@@ -155,6 +169,7 @@ class Follower {
     state.last_fix = last_fix_;
     if (token.accuracy_dm() > 0) state.accuracy_m = token.accuracy_dm() / 10.0;
     state.is_followed = token.is_followed();
+    state.last_agreed = token.fix_agreed();
     return state;
   }
 
@@ -220,7 +235,6 @@ class Follower {
         ends_before(*leg, &course_.segments[rival.index]) ? progress_.remainder : left_at(rival);
     progress_.later_legs.assign(leg + 1, course_.legs.end());
     progress_.dropped_stops = course_.next - (leg - course_.legs.begin());
-    progress_.may_leave_stops = course_.may_leave_stops;
     progress_.is_fix_a_stray = driver->held_s > 0;
     progress_.is_followed = (progress_.is_remembered || fixes_.size() > 1) &&
                             (driver->spot.index > 0 || driver->reached_m > kOnRouteWithinM);
@@ -243,6 +257,7 @@ class Follower {
     set_last_fix(last, token);
     token.set_accuracy_dm(std::lround(10 * state.accuracy_m.value_or(0)));
     token.set_is_followed(state.is_followed);
+    token.set_fix_agreed(state.last_agreed);
     const auto add = [&](const Hypothesis& one, bool is_off_route) {
       pb::Token::Place& place = *token.add_places();
       place.set_segments(course_.segments.size() - one.spot.index);

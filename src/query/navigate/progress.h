@@ -26,7 +26,6 @@ struct Progress {
   map::Path least_remainder;
   // The first segment that the next call may need, in the array of those sent.
   const SegmentId* first_needed = nullptr;
-  bool may_leave_stops = true;
   // Whether earlier fixes show the driver's place and direction better than the last one alone.
   bool is_followed = false;
   bool is_fix_a_stray = false;

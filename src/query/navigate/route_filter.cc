@@ -1,5 +1,6 @@
 #include "query/navigate/route_filter.h"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 namespace kestrel::query {
@@ -37,6 +38,10 @@ constexpr double kRejoining = 3;
 // A fix where no car could have got to is a stray, unless it fits the route so well that its time must be wrong.
 constexpr double kStray = 6;
 constexpr double kLeap = 5;
+// A stray costs this much more if it agrees with two before it.
+constexpr double kAgreeingStray = 4;
+// A short cut costs this much more than a stray, so it takes a second fix to show one.
+constexpr double kShortCut = 3;
 // These are the costs of each fix from before the route, and of then joining it far from its start.
 constexpr double kEarly = 2;
 constexpr double kJoiningAnywhere = 3.5;
@@ -82,8 +87,11 @@ double furthest_from_route_m(double accuracy_m) {
 struct RouteFilter::Step {
   // Errors have heavy tails.
   double cost_of_misfit(double metres) const { return scale * std::log1p(metres * metres / (3 * error_m * error_m)); }
+  double cost_off_route() const { return elapsed_s ? weight * kOffRoute : 0; }
 
   Metres at;
+  // Whether a car could have come here from the last fix.
+  bool agrees_with_last = false;
   // Nothing if the fixes have no times, or the clock has gone back.
   std::optional<double> elapsed_s;
   double error_m = 0;
@@ -97,11 +105,13 @@ struct RouteFilter::Step {
   double weight = 1;
 };
 
-RouteFilter::RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early)
+RouteFilter::RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early,
+                         bool lets_fixes_win)
     : line_(line),
       signs_(course.signs),
       closures_(course.closures),
       state_(std::move(state)),
+      lets_fixes_win_(lets_fixes_win),
       knew_nothing_(state_.on_route.empty() && !state_.off_route) {
   if (may_be_early) early_cost_ = 0;
   const auto add_entry = [&](size_t index) {
@@ -142,6 +152,7 @@ RouteFilter::Step RouteFilter::step_for(const match::Fix& fix) {
   constexpr double kLongestStraightS = 10;
   const Metres before = line_.to_metres(last->place);
   const double moved_m = distance_between(before, step.at);
+  step.agrees_with_last = moved_m <= kFastestCarMS * *step.elapsed_s + step.reach_m;
   const double bearing = std::atan2(before.east - step.at.east, before.north - step.at.north) / kRadiansPerDegree + 180;
   if (fix.heading < 0) {
     // The way from a stray back to the road is not one that the car drove.
@@ -216,6 +227,20 @@ bool RouteFilter::is_out_of_reach(const Step& step, const Hypothesis& from) cons
   return distance_between(step.at, from.spot.at) > speed_m_s * elapsed_s + step.reach_m;
 }
 
+double RouteFilter::cost_of_holding(const Step& step, const Hypothesis& from) const {
+  // A fix that the car could have made is likelier off the route, but the next may show that it was a stray.
+  if (!is_out_of_reach(step, from)) return kLeaving + step.cost_off_route() + kSlight;
+  return kStray + (from.held_s > 0 && state_.last_agreed && step.agrees_with_last ? kAgreeingStray : 0);
+}
+
+double RouteFilter::cost_of_short_cut(const Step& step, std::span<const Hypothesis> found) const {
+  double held = INFINITY;
+  if (!lets_fixes_win_ || !step.elapsed_s) return held;
+  for (const Hypothesis& from : state_.on_route) held = std::min(held, from.cost + cost_of_holding(step, from));
+  return std::ranges::any_of(found, [&](const Hypothesis& one) { return one.cost <= held; }) ? INFINITY
+                                                                                             : held + kShortCut;
+}
+
 void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   match::Fix fix = given;
   if (is_too_slow_for_heading(fix)) fix.heading = match::Fix::kUnknown;
@@ -236,6 +261,8 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   std::vector<Hypothesis>& found = found_;
   found.clear();
   double if_it_fits = INFINITY;
+  // These are indexes into `found`.
+  boost::container::small_vector<size_t, 8> fitting;
   const auto heading_cost = [&](const Sighting& seen) {
     return std::min(step.most_heading_cost, kSureHeading * (1 - seen.facing) / 2);
   };
@@ -251,8 +278,14 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
     };
     if (is_beaten_by(at - 1) || is_beaten_by(at + 1)) continue;
     found.push_back(likeliest_way_to(step, seen, heading_cost(seen)));
-    if (step.cost_of_misfit(seen.distance_m) + heading_cost(seen) < kFits)
-      if_it_fits = std::min(if_it_fits, found.back().cost);
+    if (step.cost_of_misfit(seen.distance_m) + heading_cost(seen) < kFits) fitting.push_back(found.size() - 1);
+  }
+  // A fix that lies on the route and is taken for a stray may as well show a short cut. The next fix will tell.
+  const double short_cut = cost_of_short_cut(step, found);
+  for (const size_t at : fitting) {
+    Hypothesis& one = found[at];
+    if (short_cut < one.cost) one = {one.spot, one.spot.along_m - step.error_m, short_cut};
+    if_it_fits = std::min(if_it_fits, one.cost);
   }
   for (const Start& start : starts) {
     Sighting seen{start.spot, std::min(start.misfit_m, within_m_)};
@@ -272,7 +305,7 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   std::erase_if(found, [](const Hypothesis& one) { return std::isinf(one.cost); });
 
   // A fix with no time since the last is off the route only if it fits nowhere on it.
-  const double off_cost = step.elapsed_s ? step.weight * kOffRoute : 0;
+  const double off_cost = step.cost_off_route();
   std::optional<Hypothesis> off = state_.off_route;
   const auto leave = [&](const Spot& spot, double cost) {
     if (!off || cost < off->cost) off = {spot, spot.along_m, cost};
@@ -282,8 +315,7 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
     const bool is_stray = step.elapsed_s && is_out_of_reach(step, from);
     leave(from.spot, from.cost + kLeaving + (is_stray ? kLeap : 0));
     if (!step.elapsed_s) continue;
-    // One that the car could have made is likelier off the route, but the next fix may show that it was a stray.
-    from.cost += is_stray ? kStray : kLeaving + off_cost + kSlight;
+    from.cost += cost_of_holding(step, from);
     from.held_s += *step.elapsed_s;
     found.push_back(from);
   }
@@ -295,6 +327,7 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   keep_likeliest(found);
   has_several_fixes_ = state_.last_fix.has_value();
   state_.last_fix = given;
+  state_.last_agreed = lets_fixes_win_ && step.agrees_with_last;
   state_.is_followed = true;
 }
 

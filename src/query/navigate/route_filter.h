@@ -2,7 +2,8 @@
 // every caller: a token brings its state from the last call, and without one it starts anew at the trail's first fix.
 //
 // Invariant: no hypothesis moves back by more than a fix's error, or further than a car can drive, unless it pays for
-// having left the route or for a clock that lied. See journal/navigate.md.
+// having left the route or for a clock that lied. Three fixes that agree outweigh any hypothesis. See
+// journal/navigate.md.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,8 @@ namespace kestrel::query {
 constexpr float kOnRouteWithinM = 35;
 // No fix is further from its place on the route.
 constexpr float kFurthestFromRouteM = 300;
+// Fixes agree with each other if a car at this many m/s could have made them.
+constexpr double kFastestCarMS = 40;
 
 // No fix that claims this accuracy, or a better one, is further.
 double furthest_from_route_m(double accuracy_m);
@@ -44,6 +47,8 @@ class RouteFilter {
     std::optional<Hypothesis> off_route;
     // Its time is 0 if that is unknown.
     std::optional<match::Fix> last_fix;
+    // Whether a car could have come there from the fix before.
+    bool last_agreed = false;
     // A running mean of what the fixes claim.
     std::optional<double> accuracy_m;
     // Whether the filter has seen that fix.
@@ -60,8 +65,8 @@ class RouteFilter {
   };
 
   // With an empty state, the driver may be anywhere. `may_be_early` says that the first fixes may be from before the
-  // route, or before the part of it that was sent.
-  RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early);
+  // route, or before the part of it that was sent. `lets_fixes_win` is false only below version 7 of the rule.
+  RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early, bool lets_fixes_win);
 
   void step(const match::Fix& fix, std::span<const Start> starts = {});
   // Call it once, after the last step.
@@ -82,6 +87,10 @@ class RouteFilter {
   Step step_for(const match::Fix& fix);
   Hypothesis likeliest_way_to(const Step& step, const Sighting& seen, double heading_cost) const;
   double cost_of_setting_off(const Step& step, const Spot& to) const;
+  // The cost of taking the fix for a stray, with the car still at that place.
+  double cost_of_holding(const Step& step, const Hypothesis& from) const;
+  // The cost of any place that fits the fix. It is infinite if one of those `found` is likelier than a stray.
+  double cost_of_short_cut(const Step& step, std::span<const Hypothesis> found) const;
   // Whether no car gets from there to the fix in the time, even in a straight line.
   bool is_out_of_reach(const Step& step, const Hypothesis& from) const;
   // Where a driver who is about to make the sign's stop is once it has been made.
@@ -93,6 +102,7 @@ class RouteFilter {
   const std::span<const Course::Sign> signs_;
   const std::span<const size_t> closures_;
   State state_;
+  const bool lets_fixes_win_;
   const bool knew_nothing_;
   // The cost of all fixes so far being from before the route, and the first and last spots where it may then begin.
   std::optional<double> early_cost_;

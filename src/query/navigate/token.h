@@ -4,7 +4,9 @@
 
 #include <optional>
 
+#include "kestrel/v1/kestrel.pb.h"
 #include "map/barriers.h"
+#include "map/library.h"
 #include "map/path.h"
 #include "match/fix.h"
 #include "query/navigate/token.pb.h"
@@ -30,8 +32,26 @@ void set_legs(std::span<const map::Path> legs, pb::Token& token);
 void set_sent(std::span<const SegmentId> segments, size_t passed, pb::Token& token);
 void set_last_fix(const match::Fix& fix, pb::Token& token);
 
-// For a driver who has asked for a route with this fix, and so is at its start.
-pb::Token token_at_start(const map::Map& map, const map::MapBarriers& barriers, std::span<const map::Path> legs,
-                         const match::Fix& fix, bool continue_straight);
+// How a route was asked for and begins.
+struct RouteStart {
+  match::Fix fix;
+  // So many of its first segments are the way out of a closure.
+  size_t way_out = 0;
+  bool continue_straight = false;
+  Avoid avoid;
+};
+size_t segments_of_way_out(const map::Map& map, const map::MapBarriers& barriers, std::span<const SegmentId> first_leg);
+
+// For a driver who has just asked for a route, and so is at its start. A reply must have its segments.
+pb::Token token_at_start(std::span<const map::Path> legs, const RouteStart& start);
+pb::Token token_at_start(const map::Map& map, const v1::RouteResponse& route, const RouteStart& start);
+// Takes the request of a route with dwells.
+void set_asked_stops(const v1::RouteRequest& tour, pb::Token& token);
+
+// Gives a call that has no `avoid` that of its route, which its `progress` remembers. That decides the call's metric,
+// so it comes before any job. The route's map may be among `maps`.
+void recall_avoid(const map::Library& maps, v1::NavigateRequest& request);
+void recall_avoid(const map::Library& maps, v1::BatchRequest& batch);
+void recall_avoid(const map::Library& /*maps*/, auto& /*request*/) {}
 
 }  // namespace kestrel::query

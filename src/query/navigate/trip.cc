@@ -17,20 +17,19 @@ void follow_as_sent(const Ground& ground, const v1::NavigateRequest& request, Tr
 }
 
 // The driver is found on the old map, where the token holds. What is left of the route then starts afresh on the new.
-void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateRequest& request,
-                const map::SnapRule& rule, Trip& trip) {
+void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateRequest& request, Trip& trip) {
   if (!old.has(old.profile()) || !RoadsNeeded::ask_to_carry(old, ground.map, request)) return;
   // The old map's closures are gone with its snapshots.
   const map::MapBarriers none;
   const auto pin_of = [&](const v1::Point& point, Role role) {
     map::Pin pin = client::pin_of(point);
-    pin.rule = &rule;
+    pin.rule = &ground.rule;
     pin.starts_under = role == Role::kStart ? &none : nullptr;
     return pin;
   };
   Trip before;
   before.segments = closures::all_on_map(old, request.segments());
-  follow_as_sent({old, none, pin_of, true}, request, before);
+  follow_as_sent({old, none, ground.rule, pin_of, true}, request, before);
   trip.continue_straight = before.continue_straight;
   if (before.progress.problem != "") return;
   std::vector legs{before.progress.remainder};
@@ -38,7 +37,7 @@ void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateReq
   std::optional<CarriedRoute> carried = carry_route(old, legs, ground.map);
   if (!carried) return;
 
-  Remembered afresh{token_at_start(ground.map, {}, carried->legs, client::fixes_of(request.position()).back(), false),
+  Remembered afresh{token_at_start(carried->legs, {.fix = client::fixes_of(request.position()).back()}),
                     carried->segments.size()};
   afresh.token.set_stops(request.stops_size());
   afresh.token.set_is_followed(true);
@@ -54,7 +53,7 @@ void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateReq
 Trip find_trip(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
                const map::Library* maps) {
   const map::Map& map = costs.map().of(profile_in(request));
-  const Ground ground{map, costs.barriers, [&](const v1::Point& point, Role role) {
+  const Ground ground{map, costs.barriers, rule, [&](const v1::Point& point, Role role) {
                         return Placer{costs, rule}.pin_of(point, role, map.profile());
                       }};
   Trip trip;
@@ -66,8 +65,7 @@ Trip find_trip(const overlay::Costs& costs, const v1::NavigateRequest& request, 
   trip.continue_straight = request.continue_straight();
   trip.progress.problem = "other_map";
   if (maps == nullptr) return trip;
-  if (const Result<map::Map> old = maps->find(request.map()))
-    carry_over(old->of(map.profile()), ground, request, rule, trip);
+  if (const Result<map::Map> old = maps->find(request.map())) carry_over(old->of(map.profile()), ground, request, trip);
   return trip;
 }
 

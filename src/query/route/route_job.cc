@@ -4,10 +4,9 @@
 
 #include "base/square.h"
 #include "client/fixes.h"
-#include "closures/arrival_copies.h"
-#include "directions/steps.h"
 #include "directions/tolls.h"
 #include "map/geometry.h"
+#include "map/open_turns.h"
 #include "map/path.h"
 #include "query/navigate/token.h"
 #include "query/route/alternatives.h"
@@ -17,31 +16,6 @@
 
 namespace kestrel::query {
 namespace {
-
-void add_leg(const overlay::Route& route, bool with_positions, v1::RouteResponse& response) {
-  v1::Leg& leg = *response.add_legs();
-  leg.set_duration_ms(route.time_ms);
-  leg.set_distance_m(static_cast<double>(route.length_cm) / 100);
-  if (!with_positions) return;
-  to_wire(route.source, *leg.mutable_start());
-  to_wire(route.target, *leg.mutable_end());
-  leg.set_segment_count(route.segments.size());
-  *response.add_positions() = leg.start();
-  *response.add_positions() = leg.end();
-  for (const SegmentId segment : route.segments) response.add_segments(segment.value);
-}
-
-// Has the last leg name arrival copies, from one of its segments on.
-void name_copies(const map::Map& map, size_t first_copy, v1::RouteResponse& response) {
-  v1::Leg& leg = *response.mutable_legs()->rbegin();
-  if (first_copy >= leg.segment_count()) return;
-  const std::span numbers{response.mutable_segments()->mutable_data(), static_cast<size_t>(response.segments_size())};
-  for (uint32_t& number : numbers.last(leg.segment_count() - first_copy)) {
-    number = closures::arrival_copy_of(map, SegmentId{number}).value;
-  }
-  leg.mutable_end()->set_segment(numbers.back());
-  *response.mutable_positions()->rbegin() = leg.end();
-}
 
 // Returns false if that needs a region which is not held.
 bool route_here(const overlay::Costs& costs, overlay::Search& search, const Side& source, const Side& target,
@@ -77,9 +51,14 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
     : costs_(costs), map_(costs.map().of(snapped.profile)), request_(request), hints_(std::move(snapped.hints)) {
   Snaps& snaps = snapped.snaps;
   has_level_3_ = snapped.pins[0].rule->version >= 6;
+  has_level_4_ = snapped.pins[0].rule->version >= 7;
+  follows_stop_ = edit_start.after.has_value();
+  ends_at_waypoint_ = edit_start.goes_on;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
-  for (int point = 0; point < request.points_size(); ++point) {
-    const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
+  if (follows_stop_) stops_.push_back(stop_on_leaving(costs, snapped, *edit_start.after));
+  for (int point = follows_stop_ ? 1 : 0; point < request.points_size(); ++point) {
+    const bool ends = point + 1 == request.points_size() && !ends_at_waypoint_;
+    const Role role = point == 0 ? Role::kStart : ends ? Role::kEnd : Role::kWaypoint;
     if (role == Role::kWaypoint) {
       add_waypoint(costs, snapped, point, request.continue_straight(), moved_, stops_);
       continue;
@@ -263,8 +242,12 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
     }
     reached = stops_[leg.to].point;
   }
-  if (!arrivals.back()) {
+  if (reached + 1 < request_.points_size()) {
     return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
+  }
+  if (ends_at_waypoint_) {
+    const auto time_ms = [](const Leg& leg) { return leg.route ? leg.route->time_ms : UINT32_MAX; };
+    return std::vector{&*std::ranges::min_element(span_of(legs_), {}, time_ms)};
   }
   Result<std::vector<const Leg*>> legs;
   for (const Leg* leg = last_legs.back(); leg != nullptr; leg = last_legs[leg->from]) legs->push_back(leg);
@@ -275,11 +258,13 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
 v1::RouteResponse RouteJob::reply_from_line() {
   Response response;
   for (const Stop& stop : stops_) list_if_off_road(stop.snap, "point", stop.point, *response.mutable_off_road());
-  add_leg({.time_ms = line_->time_ms, .length_cm = line_->length_cm}, false, response);
+  v1::Leg& leg = *response.add_legs();
+  leg.set_duration_ms(line_->time_ms);
+  leg.set_distance_m(static_cast<double>(line_->length_cm) / 100);
   response.mutable_moved()->Swap(&moved_);
   response.set_duration_ms(line_->time_ms);
-  if (has_level_3_) response.mutable_legs(0)->set_arrival_ms(line_->time_ms);
-  response.set_distance_m(response.legs(0).distance_m());
+  if (has_level_3_) leg.set_arrival_ms(line_->time_ms);
+  response.set_distance_m(leg.distance_m());
   response.set_polyline(std::move(line_->polyline));
   for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
   if (has_level_3_) directions::drop_repeated_booths(*response.mutable_tolls());
@@ -289,51 +274,46 @@ v1::RouteResponse RouteJob::reply_from_line() {
   return response;
 }
 
-std::string RouteJob::progress_at_start(const Response& route) const {
-  const std::vector<SegmentId> segments = closures::all_on_map(map_, route.segments());
-  ShortList<map::Path, 1> legs;
-  for (size_t first = 0; const v1::Leg& leg : route.legs()) {
-    legs.push_back({std::span{segments}.subspan(first, leg.segment_count()), client::position_of(leg.start()).offset,
-                    client::position_of(leg.end()).offset});
-    first += leg.segment_count();
-  }
-  return text_of(map_, token_at_start(map_, costs_.barriers, span_of(legs), client::fix_of(request_.points(0)),
-                                      request_.continue_straight()));
+std::vector<int64_t> RouteJob::shut_ways_on(const Leg& leg) const {
+  if (!has_level_3_ || !rules_clock_ || !needs_segments()) return {};
+  return map::shut_ways_on(map_, leg.route->segments, rules_clock_);
+}
+
+RouteStart RouteJob::start_of(const Leg& first) const {
+  return {.fix = client::fix_of(request_.points(0)),
+          .way_out = segments_of_way_out(map_, costs_.barriers, first.route->segments),
+          .continue_straight = request_.continue_straight(),
+          .avoid = has_level_4_ ? costs_.barriers.avoided() : Avoid{}};
 }
 
 void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
-  uint64_t length_cm = 0;
-  std::vector<Coordinate> line;
-  std::vector<map::TollPiece> tolls;
+  RouteWriter writer{map_, request_, has_level_3_, response};
   for (const Leg* leg : legs) {
-    const overlay::Route& route = *leg->route;
-    const map::Path path{route.segments, route.source.offset, route.target.offset};
-    directions::append_toll_pieces(map_, path, length_cm, tolls);
-    if (has_level_3_ && rules_clock_ && needs_segments()) {
-      for (const int64_t way : map::shut_ways_on(map_, path.segments, rules_clock_)) response.add_shut_ways(way);
-    }
-    response.set_duration_ms(response.duration_ms() + route.time_ms);
-    length_cm += route.length_cm;
-    regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());
-    map::append_path_points(map_, path.segments, path.start_offset, path.end_offset, line);
-    add_leg(route, needs_segments(), response);
-    if (has_level_3_) response.mutable_legs()->rbegin()->set_arrival_ms(response.duration_ms());
-    name_copies(map_, leg->first_copy, response);
-    for (size_t at = 0; at < leg->weights.size(); ++at) {
-      response.add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));
-    }
+    writer.add_leg(*leg->route, leg->first_copy, leg->weights);
+    for (const int64_t way : shut_ways_on(*leg)) response.add_shut_ways(way);
+    regions_.insert(regions_.end(), leg->route->regions.begin(), leg->route->regions.end());
   }
-  response.set_distance_m(static_cast<double>(length_cm) / 100);
-  std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
-  response.set_polyline(map::encode_polyline(line));
-  directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
-  if (has_level_3_) directions::drop_repeated_booths(*response.mutable_tolls());
-  response.set_tolls_unknown(!directions::knows_tolls(map_));
+  writer.finish();
+  std::ranges::unique_copy(writer.line(), std::back_inserter(passed_), {}, &Square::at);
   // A node of 0.10.0 refuses a request that has one, so no caller gets one while there may be such a node.
-  if (has_level_3_ && needs_segments()) response.set_progress(progress_at_start(response));
-  if (!request_.with_steps()) return;
-  directions::add_steps(map_, response);
-  if (!request_.with_segment_times()) response.clear_segment_times_ms();
+  if (has_level_3_ && needs_segments())
+    response.set_progress(text_of(map_, token_at_start(map_, response, start_of(*legs.front()))));
+}
+
+void RouteJob::list_points(std::span<const Leg* const> legs, Response& response) const {
+  if (!follows_stop_) list_if_off_road(stops_.front().snap, "point", 0, *response.mutable_off_road());
+  const auto ends_cut_off = [&](const Leg& leg) {
+    return cut_off_end_ && leg.to + 1 == stops_.size() &&
+           costs_.barriers.is_cut_off(map_, map_.original_of(leg.route->target.segment));
+  };
+  const auto ends_where_asked = [&](const Leg& leg) { return stops_[leg.to].is_shut_in || ends_cut_off(leg); };
+  for (const Leg* leg : legs) {
+    list_if_off_road(ends_cut_off(*leg) ? *cut_off_end_ : stops_[leg->to].snap, "point", stops_[leg->to].point,
+                     *response.mutable_off_road());
+  }
+  for (const v1::Moved& point : moved_) {
+    if (point.index() == 0 || !ends_where_asked(*legs[point.index() - 1])) *response.add_moved() = point;
+  }
 }
 
 Result<v1::RouteResponse> RouteJob::reply() {
@@ -343,28 +323,35 @@ Result<v1::RouteResponse> RouteJob::reply() {
   }
   const Result<std::vector<const Leg*>> legs = fastest_legs();
   if (!legs) return error_of(legs);
-  Result<Response> response;
-  list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());
-  const auto ends_cut_off = [&](const Leg& leg) {
-    return cut_off_end_ && leg.to + 1 == stops_.size() &&
-           costs_.barriers.is_cut_off(map_, map_.original_of(leg.route->target.segment));
-  };
-  const auto ends_where_asked = [&](const Leg& leg) { return stops_[leg.to].is_shut_in || ends_cut_off(leg); };
   uint64_t time_ms = 0;
-  for (const Leg* leg : *legs) {
-    list_if_off_road(ends_cut_off(*leg) ? *cut_off_end_ : stops_[leg->to].snap, "point", stops_[leg->to].point,
-                     *response->mutable_off_road());
-    time_ms += leg->route->time_ms;
-  }
-  if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
+  for (const Leg* leg : *legs) time_ms += leg->route->time_ms;
+  if (time_ms >= overlay::kNoPath) return too_long_a_route();
+  Result<Response> response;
+  list_points(*legs, *response);
   describe(*legs, *response);
   for (const Leg& other : alternatives_) describe(std::array{&other}, *response->add_alternatives());
-  for (const v1::Moved& point : moved_) {
-    if (point.index() == 0 || !ends_where_asked(*(*legs)[point.index() - 1])) *response->add_moved() = point;
-  }
   // During an upgrade there are none, and an old node that passes the reply on would not know the field.
   if (!hints_.empty() && !hints_.front().empty()) response->mutable_hints()->Add(hints_.begin(), hints_.end());
   return response;
+}
+
+std::vector<Way> RouteJob::ways() {
+  std::vector<Way> ways;
+  for (const Leg& leg : legs_) {
+    Way& way = ways.emplace_back(Way{stops_[leg.to], leg.route, leg.first_copy, leg.weights});
+    if (!leg.route) continue;
+    way.ends_on_closed_road = map::is_closed(map_, costs_.barriers, map_.original_of(leg.route->target.segment));
+    way.shut_ways = shut_ways_on(leg);
+    way.start = start_of(leg);
+    list_points(std::array{&leg}, way.listed);
+    if (legs_.size() == 1) continue;
+    // Any of them may be chosen, so the answer rests on all.
+    std::vector<Coordinate> line;
+    map::append_path_points(map_, leg.route->segments, leg.route->source.offset, leg.route->target.offset, line);
+    std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
+    regions_.insert(regions_.end(), leg.route->regions.begin(), leg.route->regions.end());
+  }
+  return ways;
 }
 
 }  // namespace kestrel::query

@@ -5,12 +5,28 @@
 #include "map/hours/shut_ways.h"
 #include "query/gated_trips.h"
 #include "query/job.h"
+#include "query/navigate/token.h"
 #include "query/reply/places_in_reach.h"
+#include "query/route/route_writer.h"
 #include "query/route/stops.h"
 
 namespace kestrel::query {
 
 struct Staged;
+
+// A tour's leg to one of the ways to pass its next point.
+struct Way {
+  Stop stop;
+  // These three are what RouteWriter takes. There is no route if the vehicle cannot get there.
+  std::optional<overlay::Route> route;
+  size_t first_copy = SIZE_MAX;
+  std::vector<map::Weight> weights;
+  bool ends_on_closed_road = false;
+  std::vector<int64_t> shut_ways;
+  RouteStart start;
+  // It has only `moved` and `off_road`.
+  v1::RouteResponse listed;
+};
 
 // The Job of a Route call.
 class RouteJob {
@@ -18,14 +34,18 @@ class RouteJob {
   using Request = v1::RouteRequest;
   using Response = v1::RouteResponse;
 
-  // May change the positions that the first point has got: before barriers have moved it, and after.
   struct EditStart {
+    // These may change the positions that the first point has got: before barriers have moved it, and after.
     std::function<void(map::Snap&)> snapped;
     std::function<void(map::Snap&)> cleared;
+    // If this is set, the first point is no start, but a stop that an earlier leg of a tour has made.
+    std::optional<MadeStop> after;
+    // For a leg of a tour, which has two points. The second is then passed as a waypoint, in each of its ways().
+    bool goes_on;
   };
 
-  // For a leg of a tour: says whether the vehicle goes on from the last point, which barriers then move as a waypoint.
-  // Tours are split into legs before they get here, so a dwell there can stand for that.
+  // For a leg of a tour under version 6 of the rule: says whether the vehicle goes on from the last point, which
+  // barriers then move as a waypoint. Tours are split into legs before they get here, so a dwell can stand for that.
   static void set_goes_on(Request& leg, bool goes_on) { leg.mutable_points()->rbegin()->set_dwell_ms(goes_on ? 1 : 0); }
   static bool goes_on(const Request& leg) { return leg.points().rbegin()->dwell_ms() != 0; }
 
@@ -43,6 +63,8 @@ class RouteJob {
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
+  // For a leg of a tour, after a reply that is no error. That reply is of the fastest of these.
+  std::vector<Way> ways();
   std::span<const Coordinate> places_passed() const { return passed_; }
   std::span<const RegionId> regions_used() const { return span_of(regions_); }
   // Appends the stale places in reach of each leg of its reply, as query/reply/places_in_reach.h describes.
@@ -88,13 +110,15 @@ class RouteJob {
   // Takes alternatives to that, and drives them on to the leg's end.
   void keep_alternatives(const overlay::Route& open, std::vector<overlay::Route> routes);
   bool wants_alternatives() const { return request_.alternatives() > 0 && legs_.size() == 1 && legs_.front().route; }
-  bool needs_times() const { return request_.with_segment_times() || request_.with_steps(); }
-  bool needs_segments() const { return request_.with_positions() || needs_times(); }
+  bool needs_times() const { return query::needs_times(request_); }
+  bool needs_segments() const { return query::needs_segments(request_); }
   bool needs_only_a_line() const;
   // All that a route and its alternatives have in common.
   void describe(std::span<const Leg* const> legs, Response& response);
-  // The token for Navigate, of a route that has its segments.
-  std::string progress_at_start(const Response& route) const;
+  // Lists the points that these legs have moved, or that lie off the road.
+  void list_points(std::span<const Leg* const> legs, Response& response) const;
+  std::vector<int64_t> shut_ways_on(const Leg& leg) const;
+  RouteStart start_of(const Leg& first) const;
   v1::RouteResponse reply_from_line();
   // The legs, in driving order, of the fastest way past every point that has the most shut-in stops.
   Result<std::vector<const Leg*>> fastest_legs() const;
@@ -105,6 +129,9 @@ class RouteJob {
   std::vector<std::string> hints_;
   // Until the snapshot has that feature level, nodes of 0.10.0 answer from it too, and replies must be like theirs.
   bool has_level_3_ = false;
+  bool has_level_4_ = false;
+  bool follows_stop_ = false;
+  bool ends_at_waypoint_ = false;
   map::RulesClock rules_clock_;
   MovedPoints moved_;
   // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.

@@ -13,6 +13,8 @@ namespace kestrel::query {
 struct Stop {
   // Adds it to a search's sources or targets.
   void add_to(const map::Map& map, Side& side) const;
+  // Whether the car arrives and leaves at the same positions in both. They may be of different points.
+  bool is_like(const Stop& other) const;
 
   int point = 0;
   // Where the car arrives, and where it leaves from.
@@ -30,6 +32,22 @@ using Stops = ShortList<Stop, 2>;
 // "point".
 void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool goes_straight, MovedPoints& moved,
                   Stops& stops);
+
+// How a tour's vehicle has come to a stop, under the barriers of the leg that led there.
+struct MadeStop {
+  Stop stop;
+  map::Position arrived;
+  bool is_on_closed_road = false;
+};
+
+// The stop as the next leg leaves it, under that leg's barriers. If those are the same there, so is the stop. The first
+// of the snapped points is the stop's, placed as an end.
+Stop stop_on_leaving(const overlay::Costs& costs, Snapped& snapped, const MadeStop& made);
+
+// Where a car goes on from whose road has been closed while it stood at these positions. It faces the nearer way out,
+// and stays at the junction if it has not yet left that.
+map::Snap off_closed_road(const map::Map& map, const map::MapBarriers& barriers, const map::SnapRule& rule,
+                          const map::Snap& standing);
 
 // A way to have come to a stop.
 struct Arrival {

@@ -87,12 +87,7 @@ void extend_progress(const map::Map& map, const v1::RouteRequest& request, v1::R
   token.set_stops(legs.size() - 1);
   token.mutable_places(0)->set_segments(segments.size());
   if (token.has_after_way_out()) token.set_after_way_out(token.after_way_out() + later);
-  for (int point = 1; point < request.points_size(); ++point) {
-    const Coordinate asked = client::place_of(request.points(point));
-    pb::Token::Spot& stop = *token.add_asked_stops();
-    stop.set_x(asked.x);
-    stop.set_y(asked.y);
-  }
+  set_asked_stops(request, token);
   whole.set_progress(text_of(map, token));
 }
 

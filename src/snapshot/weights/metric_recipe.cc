@@ -114,6 +114,7 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
     return key;
   }
   add(slot_speeds_key(manifest, region, *metric.slot));
+  if (const int minutes = rules_time_of(manifest, metric, region).minutes; minutes < TimeSlot::kMinutes) add(minutes);
   for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
     if (!may_close(*entry) || !is_in_force_in(*entry, *metric.slot)) continue;
     for (const uint32_t closed_region : entry->regions()) {
@@ -141,9 +142,8 @@ Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& t
   const IdRange<SegmentId> own = map.region(region).segments;
   Result<RegionSpeeds> made =
       slot_speeds(map, manifest, region, *metric.slot, without_walks(map, own, today), blobs, known);
-  if (made)
-    map::slow_to_walking(map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes).walked, own,
-                         made->speeds);
+  const map::RulesTime time = rules_time_of(manifest, metric, region);
+  if (made) map::slow_to_walking(map::rules_in_force(map, time.unix_ms, time.minutes).walked, own, made->speeds);
   return made;
 }
 
