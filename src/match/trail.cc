@@ -212,18 +212,25 @@ map::Pin within_restriction(const map::Map& map, std::span<const Fix> fixes, std
 
 // Moves a memory on to a fix. If its places are then that fix's, and rest on earlier fixes too, returns roughly how far
 // the first is from it.
-std::optional<float> step(const map::Map& map, TrailMemory& memory, Fix fix) {
+std::optional<float> step(const map::Map& map, TrailMemory& memory, Fix fix, const map::SnapRule& rule) {
+  memory.choose_past(map, fix);
   int64_t elapsed_ms = fix.unix_ms - memory.unix_ms();
   const bool is_recent = memory.unix_ms() != 0 && std::abs(elapsed_ms) <= kLongestMoveMs;
   const bool is_near = is_recent && is_in_trail(memory.place(), fix.place);
   // A fix that comes late, or one that no car could have got to, must not cost the driver the memory.
   if (is_recent && (elapsed_ms < 0 || (elapsed_ms == 0 && fix.place != memory.place()))) {
-    if (!memory.follows_late_fix(fix.unix_ms)) return std::nullopt;
-    elapsed_ms = fix.unix_ms - memory.unix_ms();
+    const std::optional<int64_t> before_ms = memory.time_before_late_fix(fix.unix_ms);
+    if (!before_ms) return std::nullopt;
+    elapsed_ms = fix.unix_ms - *before_ms;
+    // The first late fix was passed over, so the time spans two steps.
+    if (rule.version >= 7) memory.set_aside(fix.unix_ms, elapsed_ms / 2);
+    memory.set_time(*before_ms);
+  } else if (elapsed_ms < 0 && rule.version >= 7) {
+    memory.set_aside(fix.unix_ms, 0);
   }
   memory.forget_late_fix();
   if (is_recent && !is_near && memory.pass_over()) return std::nullopt;
-  if (!is_near || memory.unix_ms() == 0) memory = {};
+  if (!is_near || memory.unix_ms() == 0) memory.start_anew();
 
   auto& [graph, follower, copies] = trail_workspace(map);
   if (elapsed_ms != 0) fix = memory.tidied(fix);
@@ -264,7 +271,7 @@ map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin
   pin = within_restriction(map, fixes, places, pin_at(map, places, pin));
   if (memory == nullptr || fixes.empty()) return pin;
   if (memory->unix_ms() == 0) {
-    step(map, *memory, fixes.back());
+    step(map, *memory, fixes.back(), *pin.rule);
     return pin;
   }
   for (const Fix& fix : fixes) memory->tidied(fix);
@@ -274,7 +281,7 @@ map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin
 }
 
 map::Pin pin_after(const map::Map& map, TrailMemory& memory, Fix fix, map::Pin pin) {
-  const std::optional<float> off_m = step(map, memory, fix);
+  const std::optional<float> off_m = step(map, memory, fix, *pin.rule);
   if (!off_m) return pin;
   const std::span<const Whereabouts> places = memory.places();
   const float furthest_m = std::max(kFurthestFromFixM, kFurthestFromFixErrors * Receiver::claim_of(fix));

@@ -41,6 +41,11 @@ constexpr uint32_t kSpreadStepBits = (1U << 23) / 7;
 constexpr size_t kTimeDigits = 8;
 constexpr size_t kHeadDigits = 54;
 constexpr size_t kPlaceDigits = 24;
+// A memory that is set aside follows a second mark, and is followed by a time and two durations. With them, the length
+// of the whole text is none that a plain memory has.
+constexpr size_t kDurationDigits = 3;
+constexpr size_t kAfterAsideDigits = kTimeDigits + 2 * kDurationDigits;
+static_assert((1 + kHeadDigits + kAfterAsideDigits) % kPlaceDigits != 0);
 
 // No hypothesis of a true trace lies further from its fix, and the roads so near a fix are always there.
 constexpr float kFurthestPlaceM = 700;
@@ -205,10 +210,27 @@ KESTREL_HOT_PATH std::string TrailMemory::text() const {
     FactoredBelief::of(beliefs_[rank]).visit(field);
   }
   KESTREL_CHECK(field.end() == text.data() + kHeadDigits + places_.size() * kPlaceDigits);
-  return {text.data(), field.end()};
+  std::string whole{text.data(), field.end()};
+  if (!aside_.text.empty()) {
+    (whole += map::kBeforeMemory) += aside_.text;
+    map::digits::append(whole, kTimeDigits, aside_.last_ms);
+    for (const int32_t ms : {aside_.step_ms, aside_.age_ms}) map::digits::append(whole, kDurationDigits, ms);
+  }
+  return whole;
 }
 
 KESTREL_HOT_PATH bool TrailMemory::read(const map::Map& map, std::string_view text) {
+  std::string_view aside;
+  if ((text.size() - kHeadDigits) % kPlaceDigits != 0) {
+    const size_t mark = text.find(map::kBeforeMemory);
+    if (mark == std::string_view::npos) return false;
+    aside = text.substr(mark + 1);
+    text = text.substr(0, mark);
+    if (aside.size() < kHeadDigits + kAfterAsideDigits ||
+        aside.size() > kHeadDigits + kMostPlaces * kPlaceDigits + kAfterAsideDigits ||
+        aside.find(map::kBeforeMemory) != std::string_view::npos)
+      return false;
+  }
   if (text.size() < kHeadDigits || (text.size() - kHeadDigits) % kPlaceDigits != 0 ||
       text.size() > kHeadDigits + kMostPlaces * kPlaceDigits)
     return false;
@@ -237,6 +259,12 @@ KESTREL_HOT_PATH bool TrailMemory::read(const map::Map& map, std::string_view te
     factored.visit(field);
     beliefs_.push_back(factored.belief());
   }
+  if (!aside.empty()) {
+    aside_.text = aside.substr(0, aside.size() - kAfterAsideDigits);
+    MemoryReader rest{aside.substr(aside_.text.size())};
+    rest.whole<kTimeDigits>(aside_.last_ms);
+    for (int32_t* ms : {&aside_.step_ms, &aside_.age_ms}) rest.whole<kDurationDigits>(*ms);
+  }
   if (!is_sound) *this = {};
   return is_sound;
 }
@@ -247,6 +275,11 @@ std::optional<Coordinate> TrailMemory::place_in(std::string_view hint) {
   Coordinate place;
   MemoryReader{hint.substr(mark + 1 + kTimeDigits)}.bytes(place);
   return Coordinate::in_range(place.lon(), place.lat()) ? std::optional{place} : std::nullopt;
+}
+
+std::optional<Coordinate> TrailMemory::place_set_aside_in(std::string_view hint) {
+  const size_t mark = hint.find(map::kBeforeMemory);
+  return mark == std::string_view::npos ? std::nullopt : place_in(hint.substr(mark + 1));
 }
 
 // Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment.
@@ -292,14 +325,42 @@ std::optional<Coordinate> TrailMemory::place_in(std::string_view hint) {
   });
 }
 
-bool TrailMemory::follows_late_fix(int64_t fix_ms) {
+std::optional<int64_t> TrailMemory::time_before_late_fix(int64_t fix_ms) {
   const int64_t late_ms = unix_ms() - fix_ms;
   const int64_t units_before = std::exchange(late_units_, 1 + late_ms / kLateUnitMs);
-  if (units_before <= late_units_) return false;
+  if (units_before <= late_units_) return std::nullopt;
   // The late fix is taken to lie halfway between the memory's and this one.
   const int64_t elapsed_ms = std::min(2 * (units_before - late_units_) * kLateUnitMs, kLongestMoveMs);
-  set_time(std::max<int64_t>(fix_ms - elapsed_ms, 0));
-  return true;
+  return std::max<int64_t>(fix_ms - elapsed_ms, 0);
+}
+
+void TrailMemory::set_aside(int64_t fix_ms, int64_t step_ms) {
+  if (aside_.text.empty()) aside_ = {text(), fix_ms, static_cast<int32_t>(step_ms)};
+}
+
+void TrailMemory::choose_past(const map::Map& map, const Fix& fix) {
+  if (aside_.text.empty()) return;
+  const int64_t step_ms =
+      std::clamp<int64_t>(fix.unix_ms - std::exchange(aside_.last_ms, fix.unix_ms), 0, kLongestMoveMs);
+  if (std::cmp_less(fix.unix_ms, MemoryReader{aside_.text}.number<kTimeDigits>())) {
+    if (step_ms > 0) aside_.step_ms = static_cast<int32_t>(step_ms);
+    aside_.age_ms += static_cast<int32_t>(step_ms);
+    if (aside_.age_ms > kLongestMoveMs) aside_ = {};
+    return;
+  }
+  const Aside aside = std::exchange(aside_, {});
+  TrailMemory copy;
+  if (!copy.read(map, aside.text)) return;
+  const bool is_repeat = fix.unix_ms == copy.unix_ms() && fix.place == copy.place();
+  if (!is_repeat && 2 * step_ms <= 3 * aside.step_ms) return;
+  *this = std::move(copy);
+  forget_late_fix();
+}
+
+void TrailMemory::start_anew() {
+  Aside aside = std::move(aside_);
+  *this = {};
+  aside_ = std::move(aside);
 }
 
 Fix TrailMemory::tidied(Fix fix) {

@@ -22,6 +22,8 @@ class TrailMemory {
   bool read(const map::Map& map, std::string_view text);
   // What read() would give as place(), if a hint holds a memory. It checks nothing else, and is far quicker.
   static std::optional<Coordinate> place_in(std::string_view hint);
+  // The same for the memory that it has set aside, if any.
+  static std::optional<Coordinate> place_set_aside_in(std::string_view hint);
   // Its numbers are rounded. Empty if no fix has been heard.
   std::string text() const;
 
@@ -41,23 +43,43 @@ class TrailMemory {
   bool pass_over() { return !std::exchange(trace_.was_wild_, true); }
 
   // For a fix that is no later than the memory. One alone has come late. If it follows another such fix, the phone's
-  // clock has been put back, or the memory's fix was stamped ahead. The memory's time is then put back too, and it
-  // returns true.
-  bool follows_late_fix(int64_t fix_ms);
+  // clock may have been put back, or the memory's fix stamped ahead. This then gives the time to put the memory back
+  // to.
+  std::optional<int64_t> time_before_late_fix(int64_t fix_ms);
   void forget_late_fix() { late_units_ = 0; }
+
+  // Fixes that are late look just like a clock that was put back, and only the first that is not late tells which they
+  // were. So before the memory goes back to a fix, it sets a copy of itself aside, unless it has one. `step_ms` is the
+  // time since the late fix before, or 0 for the first.
+  void set_aside(int64_t fix_ms, int64_t step_ms);
+  // Call it with each fix, before all else. Once a fix is no older than the copy, the copy takes the memory's place,
+  // unless that fix is a new one that goes on at the pace of those before it.
+  void choose_past(const map::Map& map, const Fix& fix);
+  // Forgets all but what is set aside.
+  void start_anew();
 
   // Readies a follower for the next fix, and gives the trace to go on with. It leaves out places that no fix at
   // place() can have led to, and reads only the roads near there.
   Trace resume(PieceGraph& graph, Follower& follower, EnteredCopies& copies) const;
   // Takes the trace over after a fix.
   void keep(const PieceGraph& graph, const Trace& trace, const EnteredCopies& copies);
-  // For a trail whose last wait was shortened.
+  // For a trail whose last wait was shortened, or a clock that was put back.
   void set_time(int64_t unix_ms) { trace_.motion_.unix_ms_ = unix_ms; }
   // Puts the car on a restriction's copy, if it is on that one's original and has entered no other.
   void enter(const map::Map& map, SegmentId copy);
 
  private:
   static constexpr size_t kMostPlaces = 6;
+
+  struct Aside {
+    // It is empty if nothing is set aside.
+    std::string text;
+    // This is the time of the latest fix, even if the memory has passed over that.
+    int64_t last_ms = 0;
+    // These are the time between the latest two fixes, and the sum of all such since the text was set aside.
+    int32_t step_ms = 0;
+    int32_t age_ms = 0;
+  };
 
   // Calls `field` for each number of the text that is not a place's, for reading and writing alike.
   static void visit(auto& memory, auto& field);
@@ -76,6 +98,7 @@ class TrailMemory {
   uint8_t wild_steps_ = 0;
   // 0 unless the latest fix was late, and otherwise one more than by how much.
   uint16_t late_units_ = 0;
+  Aside aside_;
 };
 
 }  // namespace kestrel::match

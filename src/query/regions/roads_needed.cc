@@ -67,8 +67,11 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
         match::is_in_trail(client::place_of(fix), client::place_of(point)))
       add(fix.lon(), fix.lat());
   }
-  const std::optional<Coordinate> before = match::TrailMemory::place_in(point.previous_hint());
-  if (before && match::is_in_trail(*before, client::place_of(point))) add(before->lon(), before->lat());
+  if (point.previous_hint().empty()) return;
+  for (const std::optional<Coordinate> before : {match::TrailMemory::place_in(point.previous_hint()),
+                                                 match::TrailMemory::place_set_aside_in(point.previous_hint())}) {
+    if (before && match::is_in_trail(*before, client::place_of(point))) add(before->lon(), before->lat());
+  }
 }
 
 void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {
