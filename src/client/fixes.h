@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "base/hash.h"
 #include "client/points.h"
 #include "map/placing/hints.h"
 #include "match/tidy.h"
@@ -70,9 +71,69 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point, const map::SnapR
   return fixes;
 }
 
-// Whether earlier fixes may have a say in where a point is placed.
+// Whether earlier fixes may have a say in where a point is placed. A `previous_hint` has none without a time.
 inline bool has_past(const v1::Point& point, const map::SnapRule& rule) {
-  return !point.trail().empty() || (!point.previous_hint().empty() && rule.has_memories());
+  return !point.trail().empty() ||
+         (!point.previous_hint().empty() && rule.has_memories() && (point.unix_ms() > 0 || rule.version < 7));
+}
+
+// Tells a point's earlier fixes from any others, and is never 0. From version 7 on it leaves out the point's own time,
+// speed and accuracy, so that a caller who sends a hint may drop any of those.
+[[gnu::noinline]] inline uint32_t hash_of_past(const v1::Point& point, const map::SnapRule& rule) {
+  uint64_t hash = 0;
+  const auto add = [&](const auto& fix) {
+    const auto given = [](bool has, double number) { return has ? number : NAN; };
+    const std::array numbers{static_cast<double>(fix.unix_ms()),
+                             fix.lon(),
+                             fix.lat(),
+                             given(fix.has_heading(), fix.heading()),
+                             given(fix.has_speed(), fix.speed()),
+                             given(fix.has_accuracy(), fix.accuracy())};
+    hash = hash64({reinterpret_cast<const char*>(numbers.data()), sizeof numbers}, hash);
+  };
+  for (const v1::Fix& fix : point.trail()) {
+    add(fix);
+    hash = hash64(fix.vehicle(), hash);
+  }
+  // A hint ends with a checksum of all of it.
+  if (const std::string_view hint = point.previous_hint(); point.trail().empty())
+    hash = hash64(hint.substr(hint.size() - std::min(hint.size(), map::kChecksumDigits)));
+  if (rule.version < 7) add(point);
+  return (rule.has_memories() ? hash & map::kShortTrailMask : hash) | 1;
+}
+
+// It is three standard deviations of the fix's error, which is twice its accuracy. A car that is too fast to be making
+// a stop has none.
+inline map::Leeway leeway_of(const v1::Point& point) {
+  constexpr double kLeastM = 12;
+  constexpr double kStandingSpeed = 2;
+  constexpr double kPassingSpeed = 5;
+  if (point.speed() > kPassingSpeed) return {.steps = 0};
+  map::Leeway leeway{.stands = point.has_speed() && point.speed() >= 0 && point.speed() < kStandingSpeed};
+  if (point.accuracy() > 0) {
+    const double steps = std::max(2 * point.accuracy(), kLeastM) / map::Leeway::kStepM;
+    leeway.steps = static_cast<uint8_t>(std::min<double>(steps, map::Leeway::kMostSteps));
+  }
+  return leeway;
+}
+
+// All of a point that decides its placing, before its hint or its past has been read. Only a hint needs to know which
+// past it has, and that takes long to hash.
+inline map::Pin asked_pin(const v1::Point& point, const map::SnapRule& rule, bool wants_hint = false) {
+  map::Pin pin = pin_of(point);
+  pin.rule = &rule;
+  if (point.has_speed() || point.has_accuracy()) pin.leeway = leeway_of(point);
+  if (has_past(point, rule)) pin.trail = wants_hint || !point.hint().empty() ? hash_of_past(point, rule) : 1;
+  return pin;
+}
+
+// Clears the fields that a hint stands for. All others must be sent with the hint as they were.
+inline void clear_hinted_fields(v1::Point& point) {
+  point.clear_unix_ms();
+  point.clear_speed();
+  point.clear_accuracy();
+  point.clear_trail();
+  point.clear_previous_hint();
 }
 
 // Gives an empty memory what a point's `previous_hint` remembers. False if that is of no use, or the point has a trail.

@@ -1,5 +1,6 @@
 #include "client/fleet.h"
 
+#include "client/fixes.h"
 #include "client/methods.h"
 #include "map/placing/hints.h"
 
@@ -10,11 +11,7 @@ Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
   for (const auto& [name, fix] : fixes) {
     Driver& driver = drivers_[name];
     driver.point = fix;
-    driver.point.clear_unix_ms();
-    driver.point.clear_speed();
-    driver.point.clear_accuracy();
-    driver.point.clear_trail();
-    driver.point.clear_previous_hint();
+    clear_hinted_fields(driver.point);
     moved.emplace_back(&driver, &fix);
   }
   for (size_t first = 0; first < moved.size(); first += kMostQuickPlacings) {

@@ -8,6 +8,7 @@
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
 #include "map/barriers.h"
+#include "map/placing/pin_key.h"
 
 namespace kestrel::query {
 namespace {
@@ -32,11 +33,9 @@ uint64_t folded_product(uint64_t one, uint64_t other) {
 bool is_in_sample(const map::Pin& pin) { return std::bit_cast<uint64_t>(pin.place) * 0x9e3779b97f4a7c15 >> 60 == 0; }
 
 // The keys of the sample are the lowest sixteenth.
-uint64_t key_of_pin(uint64_t of_map, const map::Pin& pin) {
-  const uint32_t heading = pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : UINT32_MAX;
-  const uint64_t aim = uint64_t{heading} << 32 | std::bit_cast<uint32_t>(pin.radius_m);
-  const uint64_t kind = pin.rule->version << 2 | uint32_t{pin.curb} << 1 | uint32_t{pin.is_car()};
-  const uint64_t key = mix64(mix64(mix64(of_map + kind) ^ std::bit_cast<uint64_t>(pin.place)) ^ aim);
+uint64_t key_of_pin(const map::Map& map, uint64_t of_map, const map::Pin& pin) {
+  const auto [setting, place, aim] = map::key_of(map, pin);
+  const uint64_t key = mix64(mix64(mix64(of_map + 2 * setting + uint64_t{pin.is_car()}) ^ place) ^ aim);
   return is_in_sample(pin) ? key >> 4 : key;
 }
 
@@ -71,10 +70,10 @@ size_t KeptPlacings::snap_each(const map::Map& map, std::span<const map::Snappin
   std::array<Sought, kKeptAtOnce> sought;
   std::array<map::Snapping, kKeptAtOnce> searches;
   size_t sought_count = 0, search_count = 0, missed = 0;
-  const uint64_t of_map = hash64(map.id(), seed_ + static_cast<uint8_t>(map.profile()));
+  const uint64_t of_map = hash64(map.id(), seed_);
   for (const bool seeks_all = luck.is_good(); const map::Snapping& one : some) {
     if ((seeks_all || is_in_sample(*one.pin)) && !one.pin->road.segment.valid()) {
-      sought[sought_count++] = {key_of_pin(of_map, *one.pin), one};
+      sought[sought_count++] = {key_of_pin(map, of_map, *one.pin), one};
     } else {
       searches[search_count++] = one;
     }

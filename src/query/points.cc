@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/paging/pager.h"
@@ -25,30 +24,6 @@ void for_each_point(const CallPoints& call, const auto& visit) {
       ++index;
     }
   }
-}
-
-// Never 0.
-[[gnu::noinline]] uint32_t hash_of_trail(const v1::Point& point, const map::SnapRule& rule) {
-  uint64_t hash = 0;
-  const auto add = [&](const auto& fix) {
-    const auto given = [](bool has, double number) { return has ? number : NAN; };
-    const std::array numbers{static_cast<double>(fix.unix_ms()),
-                             fix.lon(),
-                             fix.lat(),
-                             given(fix.has_heading(), fix.heading()),
-                             given(fix.has_speed(), fix.speed()),
-                             given(fix.has_accuracy(), fix.accuracy())};
-    hash = hash64({reinterpret_cast<const char*>(numbers.data()), sizeof numbers}, hash);
-  };
-  for (const v1::Fix& fix : point.trail()) {
-    add(fix);
-    hash = hash64(fix.vehicle(), hash);
-  }
-  // A hint ends with a checksum of all of it.
-  if (const std::string_view hint = point.previous_hint(); point.trail().empty())
-    hash = hash64(hint.substr(hint.size() - std::min(hint.size(), map::kChecksumDigits)));
-  add(point);
-  return (rule.has_memories() ? hash & map::kShortTrailMask : hash) | 1;
 }
 
 [[gnu::noinline]] void snap_or_recall(const map::Map& map, std::span<const map::Snapping> searches) {
@@ -108,10 +83,8 @@ class Followed {
 }  // namespace
 
 map::Pin Placer::asked_pin(const v1::Point& point, Role role, bool wants_hint) const {
-  map::Pin pin = client::pin_of(point);
-  pin.rule = &rule_;
+  map::Pin pin = client::asked_pin(point, rule_, wants_hint);
   pin.starts_under = role == Role::kStart ? &costs_.barriers : nullptr;
-  if (client::has_past(point, rule_)) pin.trail = wants_hint || !point.hint().empty() ? hash_of_trail(point, rule_) : 1;
   return pin;
 }
 
@@ -210,18 +183,27 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                              MovedPoints& moved) {
   if (role == Role::kStart) map::bind_to_restriction(costs.map(), costs.barriers, pins[point], snaps[point]);
-  if (!costs.barriers.any()) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
   map::Snap& snap = snaps[point];
-  if (!clear(costs.map().of(profile), costs.barriers, pins[point], snap)) return;
+  const bool is_moved = costs.barriers.any() && clear(costs.map().of(profile), costs.barriers, pins[point], snap);
+  if (!is_moved) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
   entry.set_index(index);
   entry.set_lon(snap.place.lon());
   entry.set_lat(snap.place.lat());
   entry.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+}
+
+std::string problems_with_via_hints(const map::Map& map, const v1::Point& source, const map::SnapRule& rule) {
+  std::string all;
+  for (int via = 0; via < source.via_size() && rule.version >= 7; ++via) {
+    if (const char* problem = problem_with_previous_hint(map, source.via(via), rule))
+      all += fmt::format("{}via[{}]: {}", all.empty() ? "" : "; ", via, problem);
+  }
+  return all;
 }
 
 const char* problem_with_previous_hint(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <optional>
 #include <span>
 
 #include "client/points.h"
@@ -80,7 +81,6 @@ class Placer {
   void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;
 
  private:
-  // Only a hint needs to know which trail the point has, and that takes long to hash.
   map::Pin asked_pin(const v1::Point& point, Role role, bool wants_hint = false) const;
   // Completes an asked pin. Returns whether the point's hint has given the snap too. `memory` gets what the driver's
   // next fix needs.
@@ -93,6 +93,8 @@ class Placer {
 
 // Why a point's `previous_hint` is of no use. Null if it has none, or if that is heeded.
 const char* problem_with_previous_hint(const map::Map& map, const v1::Point& point, const map::SnapRule& rule);
+// Says the same of the points in a source's `via`, and names them. Empty if there is nothing to say.
+std::string problems_with_via_hints(const map::Map& map, const v1::Point& source, const map::SnapRule& rule);
 
 void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const char* side, size_t index,
                 std::string reason);

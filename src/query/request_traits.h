@@ -26,6 +26,12 @@ inline bool has_trails(const v1::NavigateRequest& call) {
 inline bool has_trails(const v1::IsochroneRequest& call) { return has_trails(call.point()); }
 inline bool has_trails(const v1::MatchRequest& /*call*/) { return false; }
 
+inline bool has_trails_in_via(const v1::MatrixRequest& call) {
+  return std::ranges::any_of(call.sources(),
+                             [](const v1::Point& source) { return !source.via().empty() && has_trails(source.via()); });
+}
+inline bool has_trails_in_via(const auto& /*call*/) { return false; }
+
 // Whether a source has a profile that is not the call's.
 inline bool is_mixed(const v1::MatrixRequest& call) {
   const Profile of_call = profile_in(call);

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 import unittest
+from dataclasses import replace
 from pathlib import Path
 
 from harness import KESTREL, PATIENCE_S, ClusterTest, post
@@ -109,6 +110,7 @@ class Place(ClusterTest):
             (self.call("Place", {"points": [good], "profile": "bicycle"}), ("point", 0)),
             (self.call("Matrix", matrix), ("source", 1)),
             (self.call("Matrix", matrix | {"sources": [good, good | {"profile": "bicycle"}]}), ("source", 1)),
+            (self.call("Matrix", matrix | {"sources": [self.middles[0] | {"via": [bad]}]}), ("source", 0)),
             (self.call("Batch", {"calls": [{"matrix": matrix}]})["results"][0]["matrix"], ("source", 1)),
             (self.call("Navigate", trip), ("position", 0)),
             (self.call("Isochrone", {"point": bad, "seconds": [60]}), ("point", 0)),
@@ -148,6 +150,14 @@ class Place(ClusterTest):
 
         words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": self.drives[0]})]
         self.assertEqual(json.loads(subprocess.check_output(words))["hint"], hints[0])
+
+    def test_a_fleet_keeps_every_field_that_a_hint_does_not_stand_for(self):
+        fleet, hint = Fleet(self.client), ""
+        for at in self.drives[0]:
+            fix = Point(at["lon"], at["lat"], unix_ms=at["unixMs"], speed=1, accuracy=9, radius_m=100, curb=True)
+            fleet.update({"driver": fix})
+            hint = self.client.place(replace(fix, previous_hint=hint)).hints[0]
+        self.assertEqual(self.client.place(fleet["driver"]).hints, [hint.partition("~")[0]])
 
 
 if __name__ == "__main__":

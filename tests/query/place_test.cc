@@ -128,6 +128,28 @@ TEST_F(PreviousHint, OutlastsAWaitARepeatALateFixAndAWildOneButNoLongSilence) {
   EXPECT_FALSE(is_followed(places_.chained(car_.fixes)));
 }
 
+TEST_F(PreviousHint, MayStayBesideTheNewHintWhateverElseIsLeftOut) {
+  v1::Point driver = places_.chained(car_.fixes);
+  driver.set_hint(places_.of(driver).hint());
+  const int right_ms = matrix(driver).durations_ms(0);
+  for (int left_out = 0; left_out < 16; ++left_out) {
+    v1::Point point = driver;
+    if ((left_out & 1) != 0) point.clear_unix_ms();
+    if ((left_out & 2) != 0) point.clear_speed();
+    if ((left_out & 4) != 0) point.clear_accuracy();
+    if ((left_out & 8) != 0) point.clear_previous_hint();
+    EXPECT_EQ(matrix(point).durations_ms(0), right_ms) << left_out;
+    EXPECT_EQ(check::departures_at(town_.map(), point), check::departures_at(town_.map(), driver)) << left_out;
+  }
+}
+
+TEST_F(PreviousHint, AndItsHintOutlastTheUpgradeFromTheSixthRule) {
+  v1::Point driver = places_.chained(car_.fixes);
+  driver.set_hint(places_.of(driver, map::kSixthSnapRule).hint());
+  client::clear_hinted_fields(driver);
+  EXPECT_TRUE(is_followed(driver));
+}
+
 TEST_F(PreviousHint, IsIgnoredIfDamagedAnywhereOrOfAnotherMapOrWithNoTime) {
   const v1::Point driver = places_.chained(car_.fixes);
   const auto is_ignored = [&](const std::string& hint) {
@@ -328,6 +350,24 @@ TEST(RandomPreviousHints, OutlastLateFixesInARow) {
   }
   fmt::print("wrong {:.1f}% steady, {:.1f}% disturbed\n", steady.wrong_percent(), disturbed.wrong_percent());
   EXPECT_LE(disturbed.wrong_percent(), steady.wrong_percent() + 2);
+}
+
+// Any run of old fixes comes again after a later one. It may be too old for the memory to reach.
+TEST(RandomPreviousHints, AreJustAsWithoutFixesThatCameLate) {
+  const map::Map map = test::make_map(test::grid_network(20, 20, 80));
+  const Places places{map};
+  Random random{1};
+  for (int trial = 0; trial < 1000; ++trial) {
+    const TrueDrive drive{map, Trouble::kNone, {8, test::Gps::Gives::kHeading, random}, random};
+    const size_t next = 6 + random.below(drive.fixes.size() - 6), count = 1 + random.below(4);
+    const size_t first = random.below(next - count - 1);
+    const std::span prompt = std::span{drive.fixes}.first(next + 1);
+    std::vector<match::Fix> fixes{prompt.begin(), prompt.end()};
+    fixes.insert(std::prev(fixes.end()), &drive.fixes[first], &drive.fixes[first + count]);
+    for (match::Fix& late : std::span{fixes}.subspan(next, count)) late.unix_ms -= trial % 4 == 0 ? 100'000 : 0;
+    ASSERT_EQ(positions_in(places.of(places.chained(fixes))), positions_in(places.of(places.chained(prompt))))
+        << "trial " << trial << ": " << count << " from " << first << " before " << next;
+  }
 }
 
 // One call follows its drivers side by side.

@@ -8,6 +8,11 @@ from .calls import MAX_QUICK_PLACINGS, Point
 from .client import Client
 
 
+def _without_hinted_fields(fix: Point) -> Point:
+    """Drops the fields that a hint stands for. All others must be sent with the hint as they were."""
+    return replace(fix, unix_ms=None, speed=None, accuracy=None, trail=(), previous_hint="")
+
+
 class Fleet:
     """Drivers of one profile, so that each fix is placed once and no trail is sent. For one thread at a time."""
 
@@ -24,7 +29,7 @@ class Fleet:
         If a call fails, the drivers still have their new fixes, which are placed as lone points.
         """
         for driver, fix in fixes.items():
-            self._points[driver] = Point(fix.lon, fix.lat, fix.heading)
+            self._points[driver] = _without_hinted_fields(fix)
         drivers = list(fixes)
         for first in range(0, len(drivers), MAX_QUICK_PLACINGS):
             part = drivers[first : first + MAX_QUICK_PLACINGS]

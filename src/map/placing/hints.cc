@@ -5,6 +5,8 @@
 // A driver whom a trail has put on one road, as it does nearly all, has these fields instead, in fewer digits:
 //
 //   flags trail heading east north position
+//
+// From version 7 on, either may follow two digits that give the pin's leeway.
 #include "map/placing/hints.h"
 
 #include <bit>
@@ -17,6 +19,7 @@
 #include "map/geometry.h"
 #include "map/paging/pager.h"
 #include "map/placing/digits.h"
+#include "map/placing/pin_key.h"
 #include "map/placing/pin_scores.h"
 
 namespace kestrel::map {
@@ -29,8 +32,7 @@ using digits::kWord;
 using digits::Reader;
 using digits::Writer;
 
-// This is a version of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has
-// changed.
+// This is the first version of placing that has hints.
 constexpr uint32_t kFirstVersion = 4;
 
 enum Flag : uint8_t {
@@ -43,6 +45,8 @@ enum Flag : uint8_t {
   // These two are from version 6 on.
   kIsShort = 16,
   kIsSealed = 32,
+  // No hint has these flags, so they mark that a leeway comes first.
+  kBeforeLeeway = kIsShort | kHasAsked,
 };
 
 // The digits of each kind of number.
@@ -53,42 +57,31 @@ constexpr size_t kChecksum = kChecksumDigits;
 constexpr size_t kShortTrail = 4;
 constexpr size_t kShortHeading = 2;
 constexpr size_t kShortStep = 3;
+constexpr size_t kMarkedLeeway = 2;
 // No hint that has a memory is so short.
 constexpr size_t kShortDigits =
-    kFlags + kShortTrail + kShortHeading + 2 * kShortStep + kPosition + kChecksum + kSealDigits;
-constexpr size_t kMostDigits =
-    kFlags + 5 * kWord + kEast + kNorth + (1 + Snap::kMaxPositions) * kPosition + kChecksum + kSealDigits;
-
-constexpr uint32_t kNoHeading = UINT32_MAX;
-
-uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
+    kMarkedLeeway + kFlags + kShortTrail + kShortHeading + 2 * kShortStep + kPosition + kChecksum + kSealDigits;
+constexpr size_t kMostDigits = kMarkedLeeway + kFlags + 5 * kWord + kEast + kNorth +
+                               (1 + Snap::kMaxPositions) * kPosition + kChecksum + kSealDigits;
 
 uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) {
-  // Versions 4 and 5 place a point alike unless it has `curb`, so they share their other hints.
-  const uint32_t version = asked.curb || asked.rule->version > 5 ? asked.rule->version : kFirstVersion;
-  uint64_t seed =
-      hash64(map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | version << 1 | uint32_t{asked.curb});
-  seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
-  seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
+  const PinKey key = key_of(map, asked);
+  const uint64_t seed = mix64(mix64(hash64(map.id(), key.setting) ^ key.place) ^ key.aim);
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
 }
 
 // It covers all that the checksum does, and that too. The text has at most kMostDigits.
 uint64_t seal_of(const Map& map, const Pin& asked, std::string_view text, Seal seal) {
   struct {
-    uint64_t setting;
-    Coordinate place;
-    uint32_t heading;
-    float radius_m;
+    PinKey key;
     std::array<char, kMostDigits> text;
   } covered;
-  const uint64_t kind = uint64_t{static_cast<uint8_t>(map.profile())} << 32 | asked.rule->version << 1;
   std::array<uint64_t, 2> id;
   std::memcpy(id.data(), map.id().data(), sizeof id);
-  covered.setting = mix64(id[0] ^ kind ^ uint32_t{asked.curb}) ^ id[1];
-  covered.place = asked.place;
-  covered.heading = heading_word(asked);
-  covered.radius_m = asked.radius_m;
+  covered.key = key_of(map, asked);
+  covered.key.setting = mix64(id[0] ^ covered.key.setting) ^ id[1];
+  // Seals have the heading first.
+  covered.key.aim = std::rotl(covered.key.aim, 32);
   const char* const end = std::ranges::copy(text, covered.text.data()).out;
   return seal({reinterpret_cast<const char*>(&covered), end}) >> (64 - 6 * kSealDigits);
 }
@@ -147,7 +140,7 @@ bool take_trail(const Map& map, uint32_t trail, std::optional<float> heading, Po
 
 bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
   const uint32_t trail = fields.word(), word = fields.word();
-  const auto heading = word == kNoHeading ? std::nullopt : std::optional{std::bit_cast<float>(word)};
+  const auto heading = word == kNoHeadingWord ? std::nullopt : std::optional{std::bit_cast<float>(word)};
   return take_trail(map, trail, heading, fields.position(), is_vouched_for, pin);
 }
 
@@ -255,9 +248,12 @@ HintGives read_long_form(const Map& map, Reader fields, uint64_t flags, bool is_
 // Takes a hint that has no memory, and is joined to no other.
 [[gnu::flatten]] HintGives take_one(const Map& map, std::string_view hint, bool is_vouched_for, Seal seal, Pin& pin,
                                     Snap& snap) {
-  const uint64_t flags = Reader{hint}.number<kFlags>();
+  const bool has_leeway = hint.starts_with(digits::kDigits[kBeforeLeeway]) && hint.size() > kChecksum + kSealDigits &&
+                          pin.rule->has_memories();
+  const size_t start = has_leeway ? kMarkedLeeway : 0;
+  const uint64_t flags = Reader{hint.substr(start)}.number<kFlags>();
   const size_t sealing = pin.rule->has_memories() && (flags & kIsSealed) != 0 ? kSealDigits : 0;
-  if (hint.size() <= kChecksum + sealing || hint.size() > kMostDigits) return HintGives::kNothing;
+  if (hint.size() <= start + kChecksum + sealing || hint.size() > kMostDigits) return HintGives::kNothing;
   const std::string_view checked = hint.substr(0, hint.size() - sealing);
   const std::string_view text = checked.substr(0, checked.size() - kChecksum);
   if (sealing != 0 && seal != nullptr &&
@@ -266,10 +262,14 @@ HintGives read_long_form(const Map& map, Reader fields, uint64_t flags, bool is_
   } else if (Reader{checked.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text)) {
     return HintGives::kNothing;
   }
-  const Reader fields{text.substr(kFlags)};
+  const Reader fields{text.substr(start + kFlags)};
   const HintGives given = pin.rule->has_memories() && (flags & kIsShort) != 0
                               ? read_short_form(map, fields, flags, is_vouched_for, pin, snap)
                               : read_long_form(map, fields, flags, is_vouched_for, pin, snap);
+  if (has_leeway && given != HintGives::kNothing && pin.leeway == Leeway{}) {
+    const uint64_t digit = Reader{text.substr(1)}.number<1>();
+    pin.leeway = {static_cast<uint8_t>(digit >> 1), (digit & 1) != 0};
+  }
   const bool is_false = given == HintGives::kPinAndSnap && !is_vouched_for && !is_as_near_as_it_says(map, pin, snap);
   return is_false ? HintGives::kPin : given;
 }
@@ -330,6 +330,10 @@ std::string with_checksum(const Map& map, const Pin& asked, std::string fields) 
   const uint32_t roles = is_as_without_barriers(map, pin, snap) ? roles_that_fit(pin, snap) : 0;
   std::array<char, kMostDigits> text;
   Writer fields{text.data()};
+  if (pin.leeway != Leeway{} && pin.rule->version >= 7) {
+    fields.number<kFlags>(kBeforeLeeway);
+    fields.number<1>(pin.leeway.steps << 1 | int{pin.leeway.stands});
+  }
   if (const uint32_t flags = roles | (seals ? kIsSealed : 0); fits_short_form(map, pin, snap)) {
     write_short_form(fields, flags, pin, snap);
   } else {
@@ -345,7 +349,7 @@ std::string vouched_for(std::string_view hint) { return voucher() + std::string{
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal) {
   if (pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const bool is_vouched_for = drop_voucher(hint);
-  if (hint.size() != kShortDigits) hint = hint.substr(0, hint.find(kBeforeMemory));
+  if (hint.size() > kShortDigits) hint = hint.substr(0, hint.find(kBeforeMemory));
   const HintGives given = take_one(map, hint, is_vouched_for, seal, pin, snap);
   return given != HintGives::kNothing ? given : take_any_of(map, hint, seal, pin, snap);
 }

@@ -34,7 +34,7 @@ enum class HintGives : uint8_t {
 };
 
 // Takes a pin as it is asked for. One with no trail gets what the hint's trail said, and one with another trail gets
-// nothing. The snap is void unless it is given.
+// nothing. One with the default leeway gets the hint's. The snap is void unless it is given.
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal = nullptr);
 
 // For a hint that a replica has made. This process then takes it without reading its roads, which it may lack.

@@ -16,6 +16,19 @@ namespace kestrel::map {
 
 class MapBarriers;
 
+// How far past a stop a car's fix may lie, for the car to be at that stop all the same. See just_past.h.
+struct Leeway {
+  static constexpr uint32_t kStepM = 2;
+  static constexpr uint32_t kMostSteps = 31;
+  bool operator==(const Leeway&) const = default;
+  uint32_t metres() const { return steps * kStepM; }
+
+  // The default is for a fix that tells neither its accuracy nor its speed.
+  uint8_t steps = 12;
+  // Whether the car is known to stand.
+  bool stands = false;
+};
+
 // A point to be placed on a road. Its numbers must be finite.
 struct Pin {
   static constexpr float kDefaultRadiusM = 1000;
@@ -38,6 +51,8 @@ struct Pin {
   Position road;
   // A hash of the earlier fixes that say which road and heading it has, or 0 if it has none.
   uint32_t trail = 0;
+  // It has no say in snapping, but a hint carries it, as that stands for the fix's speed and accuracy.
+  Leeway leeway;
 };
 
 // Where a pin was placed: one direction of a road, both, or the ways into and out of a junction.

@@ -49,7 +49,7 @@ class Replier {
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails(request));
     if constexpr (requires { response->ignored_hints(); }) {
-      if (response->snapshot().with_trails() && !heeds_all_hints(job))
+      if ((response->snapshot().with_trails() || has_trails_in_via(request)) && !heeds_all_hints(job))
         list_ignored_hints(staged, request, *response->mutable_ignored_hints());
     }
     if constexpr (requires { request.with_range(); }) {
@@ -83,7 +83,10 @@ class Replier {
     const map::Map& map = staged.costs.map().of(profile_in(request));
     const map::SnapRule& rule = snapshot::snap_rule_of(staged.snapshot->manifest);
     const auto check = [&](const char* side, const v1::Point& point, int index = 0) {
-      if (const char* problem = problem_with_previous_hint(map, point, rule)) list_point(list, side, index, problem);
+      std::string reason = point.via().empty() ? "" : problems_with_via_hints(map, point, rule);
+      if (const char* own = problem_with_previous_hint(map, point, rule))
+        reason = reason.empty() ? own : fmt::format("{}; {}", own, reason);
+      if (!reason.empty()) list_point(list, side, index, std::move(reason));
     };
     const auto check_all = [&](const char* side, const Points& points) {
       for (int i = 0; i < points.size(); ++i) check(side, points[i], i);

@@ -11,11 +11,11 @@ namespace {
 
 // Of a hint it takes only what the trail said, and so the point is placed anew.
 map::Pin pin_of(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
-  map::Pin pin = client::pin_of(point);
-  pin.rule = &rule;
-  if (map::Snap unused; !client::has_past(point, rule) && client::is_sound(point))
-    map::take_hint(map, point.hint(), pin, unused);
-  if (client::has_past(point, rule)) client::follow_trail(map, point, pin);
+  map::Pin pin = client::asked_pin(point, rule);
+  map::Snap unused;
+  const bool is_hinted =
+      client::is_sound(point) && map::take_hint(map, point.hint(), pin, unused) != map::HintGives::kNothing;
+  if (!is_hinted && client::has_past(point, rule)) client::follow_trail(map, point, pin);
   return pin;
 }
 
