@@ -99,6 +99,17 @@ class ManyMetrics(ClusterTest):
         mixed["matrix"]["answer"]["metrics"].reverse()
         self.assertEqual(self.verdict([mixed])["different"], 1)
 
+    def test_a_call_with_no_pairs_places_its_points_as_a_warm_node_does(self):
+        pickup, start = self.middles[0], slot_start(700)
+        box = ",".join(str(pickup[axis] + step) for step in (-0.004, 0.004) for axis in ("lon", "lat"))
+        succeed("override", "close", "far", f"--box={box}", "--for", "2h", "--from", start, "--url", self.url)
+        self.addCleanup(succeed, "override", "remove", "far", "--url", self.url)
+        call = {"sources": [pickup], "targets": [pickup], "departUnixMs": start}
+        wait_for("the closure", lambda: "moved" in self.call("Matrix", call))
+        cold = call | {"sources": [{"lon": 0, "lat": 89}], "departUnixMs": start + 2 * SLOT_MS}
+        cold["minSnapshot"] = (warm := self.call("Matrix", call))["snapshot"]["id"]
+        self.assertEqual(self.call("Matrix", cold).get("moved"), [at for at in warm["moved"] if at["side"] == "target"])
+
     def test_a_pair_has_one_time_and_one_metric_in_every_call(self):
         for choice in self.choices:
             whole = self.call("Matrix", {"sources": self.middles, "targets": self.middles[:1], **choice})

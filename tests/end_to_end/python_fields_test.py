@@ -110,6 +110,9 @@ def fill(message, without, depth=0):
         is_list = field.label == field.LABEL_REPEATED
         if name_of(field) in without or (field.name == "alternatives" and depth > 0):
             continue
+        if field.name == "others":
+            fill(message.others.add(), {*without, "Placement.others"}, depth + 1)
+            continue
         if field.name == "results":
             for kind in "matrix", "route", "navigate", "error", "error", "error":
                 result = message.results.add()

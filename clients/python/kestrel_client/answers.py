@@ -122,6 +122,16 @@ def read_placements(placements: Sequence[Message]) -> list[Placement | None]:
     ]
 
 
+def _read_other_placements(reply: Message) -> dict[tuple[str, int, str], Placement | None]:
+    return {
+        (side, index, reply.metrics[metric]): read_placements([other])[0]
+        for side, placements in (("source", reply.source_positions), ("target", reply.target_positions))
+        for index, placement in enumerate(placements)
+        for other in placement.others
+        for metric in other.metric_indexes
+    }
+
+
 @dataclass(frozen=True)
 class Matrix(Remarks):
     """A row a source and a column a target. A pair with no answer is infinite, so it sorts last."""
@@ -144,6 +154,8 @@ class Matrix(Remarks):
     target_placements: list[Placement | None] = field(default_factory=list, repr=False)
     # Why a point's `previous_hint` was of no use.
     ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
+    # By ("source" or "target", index, metric): where the closures of a later slot place a point otherwise.
+    other_placements: dict[tuple[str, int, str], Placement | None] = field(default_factory=dict, repr=False)
 
     @staticmethod
     def read(reply: Message, rows: int) -> "Matrix":
@@ -165,6 +177,7 @@ class Matrix(Remarks):
             source_placements=read_placements(reply.source_positions),
             target_placements=read_placements(reply.target_positions),
             ignored_hints=read_reasons(reply.ignored_hints),
+            other_placements=_read_other_placements(reply) if reply.metrics else {},
             **read_remarks(reply),
         )
 

@@ -1,6 +1,7 @@
 #include "query/metrics/metric_call.h"
 
 #include "client/error_details.h"
+#include "overlay/search/region_set.h"
 #include "query/engine/jobs.h"
 #include "query/limits.h"
 #include "query/metrics/metric_keeper.h"
@@ -21,6 +22,52 @@ bool is_near_end(TimeSlot slot, const v1::MatrixRequest& request) {
   return request.targets_size() == 1 && slot_after(request, 0) == slot && slot_after(request, to_ms(12min)) > slot;
 }
 bool is_near_end(TimeSlot /*slot*/, const auto& /*request*/) { return false; }
+
+// A point that is in no trip has come to no region by a search, but its place rests on its region's barriers all the
+// same. So does the verdict that there is no trip. These give the regions of all points of a reply that may have one.
+void add_regions_of(const Staged& staged, const CallPoints& points, std::vector<RegionId>& regions) {
+  const map::Map& map = staged.costs.map();
+  if (!map.has(points.profile)) return;
+  const Snapped snapped = Placer{staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}.snap_all(points);
+  for (const map::Snap& snap : snapped.snaps) {
+    for (const map::Position at : snap.positions()) overlay::add_region(regions, map.region_of(at.segment));
+  }
+}
+
+std::vector<RegionId> regions_of_lone_points(const Staged& staged, const v1::MatrixRequest& request,
+                                             const Result<v1::MatrixResponse>& reply) {
+  std::vector<RegionId> regions;
+  if (!reply || reply->unplaced().empty()) return regions;
+  ByProfile<bool> has_sources{}, has_times{};
+  for (int row = 0; row < request.sources_size(); ++row) {
+    const Profile profile = profile_in(request.sources(row), profile_in(request));
+    const auto times = reply->durations_ms().begin() + int64_t{row} * request.targets_size();
+    has_sources[profile] = true;
+    has_times[profile] |= std::any_of(times, times + request.targets_size(), [](int32_t ms) { return ms >= 0; });
+  }
+  for (const Profile profile : kProfiles) {
+    if (!has_sources[profile] || has_times[profile]) continue;
+    v1::MatrixRequest own;
+    own.set_profile(std::string{name_of(profile)});
+    *own.mutable_targets() = request.targets();
+    for (const v1::Point& source : request.sources()) {
+      if (profile_in(source, profile_in(request)) == profile) *own.add_sources() = source;
+    }
+    add_regions_of(staged, own, regions);
+  }
+  return regions;
+}
+
+std::vector<RegionId> regions_of_lone_points(const Staged& staged, const v1::RouteRequest& request,
+                                             const Result<v1::RouteResponse>& reply) {
+  std::vector<RegionId> regions;
+  if (!reply && reply.error().code == Code::kNotFound) add_regions_of(staged, request, regions);
+  return regions;
+}
+
+std::vector<RegionId> regions_of_lone_points(const Staged& /*staged*/, const auto& /*request*/, const auto& /*reply*/) {
+  return {};
+}
 
 // A job names only its profile.
 void complete_name(std::string& name, MetricId metric) {
@@ -48,6 +95,9 @@ MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTool
     : live_(std::move(live)), request_(request), tools_(tools) {
   MetricId metric = metric_of(request).value().of_costs();
   if (metric.slot) metric.slot = slot_after(request, 0);
+  if constexpr (std::is_same_v<In, v1::MatrixRequest>) {
+    if (snapshot::snap_rule_of(live_->snapshot->manifest).version < 7) slots_.keep_one_place_a_point();
+  }
   if (tools.metrics == nullptr) {
     answer_ = error(Code::kUnimplemented, "this node has only the live metric");
   } else if (const Result<> near =
@@ -64,7 +114,8 @@ MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTool
 template <typename In, typename Out>
 void MetricCall<In, Out>::accept(auto& job) {
   Result<Out> reply = tools_.replier.reply(job, view_->staged(), request_, tools_.scope.now());
-  if (!view_->need(job.regions_used())) return;
+  if (!view_->need(job.regions_used()) || !view_->need(regions_of_lone_points(view_->staged(), request_, reply)))
+    return;
   MetricId metric = view_->metric();
   complete_names(reply, metric);
   if (metric.slot && is_near_end(*metric.slot, request_)) view_->note_end_is_near();

@@ -18,15 +18,6 @@ std::optional<TimeSlot> next_of(const std::vector<TimeSlot>& slots, TimeSlot aft
   return next;
 }
 
-// A matrix's points are numbered with the sources first.
-size_t number_of(const v1::MatrixRequest& request, const auto& listed) {
-  return listed.index() + (listed.side() == "target" ? request.sources_size() : 0);
-}
-
-std::array<int, 2> points_of(const v1::MatrixRequest& request, int pair) {
-  return {pair / request.targets_size(), request.sources_size() + pair % request.targets_size()};
-}
-
 // A pair's slot goes by its driving alone, as that of a route through the same points does.
 int32_t driving_ms(const v1::MatrixRequest& request, const v1::MatrixResponse& reply, int pair) {
   const int32_t ms = reply.durations_ms(pair);
@@ -85,7 +76,9 @@ std::optional<TimeSlot> MatrixMidTrip::accept(const v1::MatrixRequest& request, 
                                               Result<v1::MatrixResponse> reply) {
   if (reply && !slots_.empty()) {
     take_pairs(request, slot, std::move(*reply));
-    return next_of(slots_, slot);
+    const std::optional<TimeSlot> next = next_of(slots_, slot);
+    if (!next && places_) places_->write(request, *answer_);
+    return next;
   }
   answer_ = std::move(reply);
   if (!answer_) return std::nullopt;
@@ -103,11 +96,14 @@ void MatrixMidTrip::take_pairs(const v1::MatrixRequest& request, TimeSlot slot, 
   }
   v1::MatrixResponse& answer = *answer_;
   if (pairs.size() == slots_.size()) return answer.Swap(&reply);
-  const auto listed = moves_in(request, answer), own = moves_in(request, reply);
-  std::erase_if(pairs, [&](int pair) {
-    return std::ranges::any_of(points_of(request, pair), [&](int point) { return own[point] != listed[point]; });
-  });
+  if (!places_) {
+    const auto listed = moves_in(request, answer), own = moves_in(request, reply);
+    std::erase_if(pairs, [&](int pair) {
+      return std::ranges::any_of(points_of(request, pair), [&](int point) { return own[point] != listed[point]; });
+    });
+  }
   if (pairs.empty()) return;
+  if (places_) places_->take(reply, pairs);
   if (answer.metrics().empty()) answer.add_metrics(answer.snapshot().metric());
   answer.mutable_metric_indexes()->Resize(answer.durations_ms_size(), 0);
   add_age(reply.snapshot(), *answer.mutable_snapshot());

@@ -13,6 +13,7 @@
 
 #include "base/metric.h"
 #include "kestrel/v1/kestrel.pb.h"
+#include "query/metrics/slot_places.h"
 
 namespace kestrel::query {
 
@@ -50,17 +51,21 @@ class MidTrip {
   bool knows_middle_ = false;
 };
 
-// A reply has one place for each point. So unless all pairs take one slot, a pair keeps its first slot if that of its
-// middle puts either of its points elsewhere.
+// Each pair gets the slot that it would get alone, and the answer has the places that its pairs have used.
 template <>
 class MidTrip<v1::MatrixRequest, v1::MatrixResponse> {
  public:
+  // Before version 7 of placing, a reply has one place for each point. So unless all pairs take one slot, a pair keeps
+  // its first slot if that of its middle moves either of its points elsewhere.
+  void keep_one_place_a_point() { places_.reset(); }
+
   std::optional<TimeSlot> accept(const v1::MatrixRequest& request, TimeSlot slot, Result<v1::MatrixResponse> reply);
   Result<v1::MatrixResponse> take_answer() { return std::move(answer_); }
 
  private:
   void take_pairs(const v1::MatrixRequest& request, TimeSlot slot, v1::MatrixResponse reply);
 
+  std::optional<SlotPlaces> places_{std::in_place};
   Result<v1::MatrixResponse> answer_;
   // For each pair, this has the time slot in which the middle of its trip falls.
   std::vector<TimeSlot> slots_;

@@ -27,6 +27,18 @@ bool is_among(const v1::Position& stated, const Positions& positions) {
   });
 }
 
+bool has_positions(const v1::Placement& stated, const Positions& positions) {
+  return stated.positions_size() == std::ssize(positions) &&
+         std::ranges::all_of(stated.positions(), [&](const v1::Position& at) { return is_among(at, positions); });
+}
+
+v1::Placement placement_under(uint32_t metric_index, const v1::Placement& stated) {
+  for (const v1::Placement& other : stated.others()) {
+    if (std::count(other.metric_indexes().begin(), other.metric_indexes().end(), metric_index) > 0) return other;
+  }
+  return stated;
+}
+
 Profile profile_of(const sim::pb::RecordLine& call) {
   return call.has_matrix() ? profile_in(call.matrix().request()) : profile_in(call.route().request());
 }
@@ -89,11 +101,30 @@ class Checker {
     return pairs;
   }
 
-  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const Fastest> pairs) {
-    const std::vector<Positions> sources = place_sources(request);
-    if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
-    const std::vector<Positions> targets = place_targets(request);
-    if (Result<> right = is_placed_so("target", targets, answer.target_positions()); !right) return right;
+  // Each point of these pairs must have the placement that the answer gives it under the pair's metric.
+  Result<> places(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const int> pairs) {
+    if (answer.source_positions_size() != request.sources_size() ||
+        answer.target_positions_size() != request.targets_size())
+      return difference("the placements do not fit the points");
+    const std::vector<Positions> sources = place_sources(request), targets = place_targets(request);
+    for (const int pair : pairs) {
+      const int row = pair / request.targets_size(), column = pair % request.targets_size();
+      const uint32_t metric = pair < answer.metric_indexes_size() ? answer.metric_indexes(pair) : 0;
+      if (!has_positions(placement_under(metric, answer.source_positions(row)), sources[row]))
+        return difference("source {} is not where the map places it for target {}", row, column);
+      if (!has_positions(placement_under(metric, answer.target_positions(column)), targets[column]))
+        return difference("target {} is not where the map places it for source {}", column, row);
+    }
+    return {};
+  }
+
+  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const Fastest> pairs,
+                  bool checks_places) {
+    const std::vector<Positions> sources = place_sources(request), targets = place_targets(request);
+    if (checks_places) {
+      if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
+      if (Result<> right = is_placed_so("target", targets, answer.target_positions()); !right) return right;
+    }
     const auto is_unplaced = [](const Positions& positions) { return positions.empty(); };
     auto unplaced = std::ranges::count_if(targets, is_unplaced);
     for (int row = 0; row < request.sources_size(); ++row)
@@ -233,11 +264,7 @@ class Checker {
       return difference("{} placements for {} {}s", stated.size(), placed.size(), side);
     for (int i = 0; i < stated.size(); ++i) {
       const Positions& positions = placed[i];
-      const auto is_right = [&](const v1::Position& position) { return is_among(position, positions); };
-      if (stated[i].positions_size() != std::ssize(positions) ||
-          !std::ranges::all_of(stated[i].positions(), is_right)) {
-        return difference("{} {} is not where the map places it", side, i);
-      }
+      if (!has_positions(stated[i], positions)) return difference("{} {} is not where the map places it", side, i);
       for (const map::Position position : positions) regions_.insert(map_.region_of(on_map(position.segment)));
     }
     return {};
@@ -375,7 +402,8 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
   std::vector<Fastest> pairs;
   for (const int64_t time_ms : times) pairs.push_back({time_ms});
   if (call.has_matrix() && times.empty()) pairs = checker.fastest(call.matrix().request());
-  const Result<> checked = call.has_matrix() ? checker.matrix(call.matrix().request(), call.matrix().answer(), pairs)
+  const Result<> checked = call.has_matrix() ? checker.matrix(call.matrix().request(), call.matrix().answer(), pairs,
+                                                              times.empty() || rule.version < 7)
                            : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
                                                        : checker.no_route(call.route().request());
   return checked.map([&] { return checker.coverage(); });
@@ -390,6 +418,12 @@ std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const We
                                const v1::MatrixRequest& request, const map::SnapRule& rule) {
   const map::Map& own = map.of(profile_in(request));
   return Checker{own, one, dijkstra, rule, false}.placed_alike({own, other, dijkstra, rule, false}, request);
+}
+
+Result<> check_places(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const sim::pb::RecordLine& call,
+                      const map::SnapRule& rule, std::span<const int> pairs) {
+  return Checker{map.of(profile_of(call)), weights, dijkstra, rule, false}.places(call.matrix().request(),
+                                                                                  call.matrix().answer(), pairs);
 }
 
 Result<> check_line(const map::Map& map, const v1::RouteResponse& answer) {

@@ -22,7 +22,8 @@ struct Coverage {
 // Each point must be where the map places it, and each time the least possible, or -1 where there is none. A route's
 // path must also be legal, and have its stated time, distance and line. A matrix's distance must be that of a fastest
 // path. The error describes the first difference. The rule is that of the call's snapshot. A matrix under several
-// metrics needs its right `times` given, and its distances are not checked.
+// metrics needs its right `times` given, and its distances are not checked. From version 7 of the rule on, its
+// places are left to check_places.
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                               const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule,
                               std::span<const int64_t> times = {});
@@ -34,6 +35,10 @@ std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Di
 // For each pair of a matrix, whether both of its points have the same positions under the two.
 std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const Weights& other, Dijkstra& dijkstra,
                                const v1::MatrixRequest& request, const map::SnapRule& rule);
+
+// For those pairs of a matrix of several slots that are answered under these weights.
+Result<> check_places(const map::Map& map, const Weights& weights, Dijkstra& dijkstra, const sim::pb::RecordLine& call,
+                      const map::SnapRule& rule, std::span<const int> pairs);
 
 // For a tour whose legs have all been checked.
 Result<> check_line(const map::Map& map, const v1::RouteResponse& answer);

@@ -1,5 +1,6 @@
 #include "tools/check/snapshot_checker.h"
 
+#include <map>
 #include <set>
 
 #include "client/methods.h"
@@ -174,9 +175,9 @@ Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::Recor
     if (middle == asked->of_costs()) continue;
     const auto weights = under(middle);
     const std::vector<int64_t> own = least_times(map, *weights, *dijkstra_, call, rule);
-    const std::vector<bool> alike = own.size() > 1
+    const std::vector<bool> alike = own.size() > 1 && rule.version < 7
                                         ? placed_alike(map, *first, *weights, *dijkstra_, call.matrix().request(), rule)
-                                        : std::vector<bool>{true};
+                                        : std::vector<bool>(own.size(), true);
     for (int trip = 0; trip < std::ssize(own); ++trip) {
       if (metrics[trip] != middle) continue;
       if (falls_short(call, own[trip], middle.slot.value()) || (!alike[trip] && names(call, trip, asked->of_costs()))) {
@@ -190,6 +191,13 @@ Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::Recor
 
   if (std::ranges::count(metrics, metrics.front()) == std::ssize(metrics))
     return check_answer(map, *under(metrics.front()), *dijkstra_, call, rule);
+  std::map<MetricId, std::vector<int>> pairs_by_metric;
+  for (int pair = 0; pair < std::ssize(metrics) && rule.version >= 7; ++pair)
+    pairs_by_metric[metrics[pair]].push_back(pair);
+  for (const auto& [metric, pairs] : pairs_by_metric) {
+    const Result<> placed = check_places(map, *under(metric), *dijkstra_, call, rule, pairs);
+    if (!placed) return error_of(placed);
+  }
   return check_answer(map, *first, *dijkstra_, call, rule, times);
 }
 
