@@ -35,6 +35,10 @@ void measure_from(const map::Pin& pin, map::Snap& snap) {
   snap.distance_m = static_cast<float>(std::hypot(away.east, away.north));
 }
 
+void add_if_room(map::Position at, map::Snap& snap) {
+  if (snap.count < map::Snap::kMaxPositions) snap.add(at);
+}
+
 // The ways by which a car may have come onto an original. A private road counts only if no other does.
 std::vector<SegmentId> ways_onto(const map::Map& map, SegmentId id) {
   std::vector<SegmentId> ways = ways_into(map, map.segment(id).tail);
@@ -166,7 +170,12 @@ bool start_on_shut_in_road(const map::Map& map, const map::MapBarriers& barriers
   }
   if (snap.count > open.count) return false;
   for (const map::Position at : open.positions()) {
-    if (const auto moved = back_out(map, barriers, pin, at, kMouthCm, snap)) return *moved;
+    const auto moved = back_out(map, barriers, pin, at, kMouthCm, snap);
+    if (!moved) continue;
+    for (const map::Position own : open.positions()) {
+      if (pin.rule->version >= 7) add_if_room(own, snap);
+    }
+    return *moved;
   }
   if (pin.rule->version >= 5) free_from_restriction(map, barriers, snap);
   return false;
@@ -182,6 +191,28 @@ bool is_on_shut_in_road(const map::Map& map, const map::MapBarriers& barriers, m
   pin.rule = &no_junctions;
   const map::Snap own = snap(map, pin);
   return std::ranges::any_of(own.positions(), is_open);
+}
+
+// Where a trip from an end's pin would start.
+map::Snap start_at(const map::Map& map, const map::MapBarriers& barriers, map::Pin pin) {
+  pin.starts_under = &barriers;
+  map::Snap car = snap(map, pin);
+  start_clear_of(map, barriers, pin, car);
+  map::Snap start{.place = car.place, .distance_m = car.distance_m};
+  for (const map::Position at : car.positions()) start.add({map.original_of(at.segment), at.offset});
+  return start;
+}
+
+// Gives an end one position of the start at the same point, unless it has one, so that the trip between them takes no
+// time.
+void share_position(const map::Map& map, const map::Snap& start, map::Snap& end) {
+  const auto is_shared = [&](map::Position at) { return std::ranges::count(end.positions(), at) > 0; };
+  if (!start.placed() || std::ranges::any_of(start.positions(), is_shared)) return;
+  const map::Position nearest = std::ranges::min(
+      start.positions(), {}, [&](map::Position at) { return distance_m(place_at(map, at), end.place); });
+  if (!end.drop_unless_all([&](map::Position at) { return at.segment == nearest.segment; })) end.count = 0;
+  end.count = std::min<uint32_t>(end.count, map::Snap::kMaxPositions - 1);
+  end.add(nearest);
 }
 
 }  // namespace
@@ -214,12 +245,31 @@ bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const
 
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
   const map::Snap asked = snap;
-  if (!arrive_clear_of(map, barriers, pin, map::Visit::kEnds, snap)) return false;
-  for (const map::Position at : asked.positions()) {
-    if (pin.rule->version >= 5 && snap.count < map::Snap::kMaxPositions && !is_closed(map, barriers, at.segment))
-      snap.add(at);
+  if (pin.rule->version < 7) {
+    if (!arrive_clear_of(map, barriers, pin, map::Visit::kEnds, snap)) return false;
+    for (const map::Position at : asked.positions()) {
+      if (pin.rule->version >= 5 && !is_closed(map, barriers, at.segment)) add_if_room(at, snap);
+    }
+    return true;
   }
-  return true;
+  const auto is_cut_off = [&](map::Position at) { return barriers.is_cut_off(map, at.segment); };
+  const auto is_closed_at = [&](map::Position at) { return is_closed(map, barriers, at.segment); };
+  const auto is_touched = [&](map::Position at) { return is_cut_off(at) || is_stuck(map, barriers, at.segment); };
+  if (std::ranges::none_of(asked.positions(), is_touched)) return false;
+
+  const map::Snap start = pin.heading ? asked : start_at(map, barriers, pin);
+  if (std::ranges::all_of(asked.positions(), is_cut_off)) {
+    const bool is_met_at_mouth = start.place != asked.place && std::ranges::all_of(asked.positions(), is_closed_at) &&
+                                 !std::ranges::all_of(start.positions(), is_cut_off);
+    if (is_met_at_mouth) {
+      snap = start;
+    } else {
+      arrive_clear_of(map, barriers, pin, map::Visit::kEnds, snap);
+    }
+    for (const map::Position at : asked.positions()) add_if_room(at, snap);
+  }
+  share_position(map, start, snap);
+  return distance_m(asked.place, snap.place) >= 1;
 }
 
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
@@ -230,6 +280,11 @@ std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBar
                                           map::Snap snap) {
   const auto is_cut_off = [&](map::Position at) { return barriers.is_cut_off(map, at.segment); };
   const auto is_in_trap = [&](map::Position at) { return is_trap(map, barriers, at.segment); };
+  if (pin.rule->version >= 7) {
+    const bool is_barred =
+        std::ranges::any_of(snap.positions(), is_cut_off) || std::ranges::any_of(snap.positions(), is_in_trap);
+    return is_barred ? std::optional{snap} : std::nullopt;
+  }
   if (pin.rule->version < 4 || !snap.drop_unless_all(is_cut_off) || std::ranges::none_of(snap.positions(), is_in_trap))
     return std::nullopt;
   return snap;

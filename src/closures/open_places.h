@@ -15,16 +15,18 @@ constexpr uint32_t kMouthCm = 2500;
 // Returns whether the place has changed.
 bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
-// Where a trip ends. It keeps only positions that are not cut off. With none it goes to the nearest place that a car
-// can get to and stop at, up to Pin::kMaxRadiusM away, and else stays. It then keeps its own open positions
-// too, for a car that is cut off with it. Returns whether the place has changed.
+// Where a trip ends. It keeps all its own positions, for the cars that can get to them. If all are cut off, it also
+// gets the nearest place that a car can get to and stop at, up to Pin::kMaxRadiusM away, or else the junction behind at
+// which a trip from it would start. With no heading, it always has a position of that trip's start. Returns whether the
+// place has changed.
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
-// Likewise for a trip that goes on, and so must keep out of a zone that it could leave only by a closed road.
+// Where a trip from a main network can stop and go on. It keeps only the positions that allow both, and with none it is
+// moved as an end is.
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
-// For a waypoint that cars can get to but not leave for a main network, the positions that a pickup there has. A route
-// keeps to them if it can go on from there, and else takes those of waypoint_clear_of.
+// A waypoint's own positions, if waypoint_clear_of would drop any. A route keeps to them if it can get there and go on,
+// and else takes those of waypoint_clear_of.
 std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin,
                                           map::Snap snap);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "closures/country.h"
+#include "ingest/owner/barrier_keeper.h"
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
 #include "overlay/labels.h"
@@ -20,13 +21,19 @@ class Closures {
       : conditions_{map} {
     std::ranges::sort(closed);
     std::ranges::sort(ruled_out);
-    test::Weights weights;
-    for (const SegmentId id : map.segments()) {
-      conditions_.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
-      weights.add(conditions_.weight(id));
-    }
     conditions_.barriers = test::all_barriers(map, {closed, ruled_out});
-    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions_.barriers);
+    customize(closed);
+  }
+  // With the map's timed rules, as the regions' owners would seal it. The segments must ascend.
+  Closures(const map::Map& map, const std::vector<SegmentId>& closed, int64_t unix_ms) : conditions_{map} {
+    const auto speeds = std::make_shared<std::vector<snapshot::SetSpeed>>();
+    for (const SegmentId id : closed) speeds->push_back({id, map::Speed::closed()});
+    for (const RegionId region : map.regions()) {
+      ingest::BarrierKeeper keeper{map, region};
+      keeper.update({speeds}, unix_ms);
+      conditions_.barriers.set(region, keeper.barriers());
+    }
+    customize(closed);
   }
 
   const snapshot::Conditions& conditions() const { return conditions_; }
@@ -71,6 +78,15 @@ class Closures {
   }
 
  private:
+  void customize(const std::vector<SegmentId>& closed) {
+    const map::Map& map = conditions_.map;
+    test::Weights weights;
+    for (const SegmentId id : map.segments()) {
+      conditions_.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
+      weights.add(conditions_.weight(id));
+    }
+    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions_.barriers);
+  }
   void recompute(const sim::pb::RecordLine& call) {
     const check::Arrivals arrivals{conditions_.map};
     check::Dijkstra dijkstra{arrivals};

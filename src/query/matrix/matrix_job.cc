@@ -171,9 +171,10 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
       to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, pairs_.targets.positions(part)),
               *response->mutable_target_positions(static_cast<int>(part.point))->mutable_positions());
     }
-    for (const v1::Moved& point : response->moved()) {
-      if (point.side() == "target")
-        put_cut_off_last(costs_, *response->mutable_target_positions(static_cast<int>(point.index())));
+    const auto is_cut_off = [&](map::Position at) { return costs_.barriers.is_cut_off(costs_.map(), at.segment); };
+    for (int column = 0; column < response->target_positions_size() && costs_.barriers.any(); ++column) {
+      if (std::ranges::any_of(target_snaps()[column].positions(), is_cut_off))
+        put_cut_off_last(costs_, *response->mutable_target_positions(column));
     }
   }
   return response;

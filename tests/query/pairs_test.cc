@@ -1,0 +1,186 @@
+// The rules for a pair of points, on random towns. KESTREL_SEEDS says how many towns each test takes.
+#include <gmock/gmock.h>
+
+#include "client/fixes.h"
+#include "map/placing/waypoints.h"
+#include "query/metrics/mid_trip.h"
+#include "query/troubled_town.h"
+#include "support/town.h"
+#include "tools/check/placing.h"
+
+namespace kestrel::query {
+namespace {
+
+using check::Positions;
+
+void for_each_town(const auto& test) {
+  const char* const given = std::getenv("KESTREL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  const uint64_t count = given == nullptr ? 100 : std::stoull(given);
+  for (uint64_t seed = 1; seed <= count && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    TroubledTown town{seed};
+    if (!town.map.segments().empty()) test(town);
+  }
+}
+
+v1::MatrixRequest pair_of(const v1::Point& source, const v1::Point& target) {
+  v1::MatrixRequest request;
+  *request.add_sources() = source;
+  *request.add_targets() = target;
+  return request;
+}
+
+Positions positions_in(const v1::Placement& placement) {
+  Positions all;
+  for (const v1::Position& at : placement.positions()) all.push_back(client::position_of(at));
+  return all;
+}
+
+// The documented formula, by Dijkstra's search.
+class Formula {
+ public:
+  explicit Formula(const Closures& closures) : conditions_(closures.conditions()) {}
+
+  int64_t ms(const Positions& from, const Positions& to) {
+    return dijkstra_.fastest(conditions_, {&from, 1}, {&to, 1}).front().time_ms;
+  }
+  // Where a point lies if no barrier moves it.
+  map::Snap own_place(const v1::Point& point) const { return map::snap(conditions_.map, client::pin_of(point)); }
+  Positions with_copies(Positions all) const {
+    std::ranges::copy(closures::on_arrival_copies(conditions_.map, conditions_.barriers, all), std::back_inserter(all));
+    return all;
+  }
+
+ private:
+  const snapshot::Conditions& conditions_;
+  check::Arrivals arrivals_{conditions_.map};
+  check::Dijkstra dijkstra_{arrivals_};
+};
+
+TEST(Pairs, AnAddressIsNoTimeFromItself) {
+  for_each_town([](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    if (town.random.chance(0.5)) closures.add_labels();
+    for (int trial = 0; trial < 40; ++trial) {
+      const v1::Point address = town.any_address();
+      const v1::MatrixResponse reply = closures.matrix(pair_of(address, address));
+      ASSERT_EQ(reply.durations_ms(0), 0) << address.ShortDebugString() << "\n" << reply.ShortDebugString();
+      ASSERT_EQ(value_or_fail(closures.route({address, address})).duration_ms(), 0);
+    }
+  });
+}
+
+TEST(Pairs, APickupStaysForEveryDriverWhoCanGetToIt) {
+  int reached = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    if (town.random.chance(0.5)) closures.add_labels();
+    Formula formula{closures};
+    v1::MatrixRequest request;
+    for (int point = 0; point < 20; ++point) {
+      *request.add_sources() = town.any_point();
+      *request.add_targets() = town.any_point();
+    }
+    const v1::MatrixResponse reply = closures.matrix(request);
+    for (int column = 0; column < 20; ++column) {
+      Positions own;
+      map::append_arrivals(town.map, formula.own_place(request.targets(column)), own);
+      const bool is_moved = std::any_of(reply.moved().begin(), reply.moved().end(), [&](const v1::Moved& moved) {
+        return moved.side() == "target" && std::cmp_equal(moved.index(), column);
+      });
+      for (int row = 0; row < 20; ++row) {
+        const int64_t right_ms = formula.ms(positions_in(reply.source_positions(row)), formula.with_copies(own));
+        if (right_ms < 0) continue;
+        const int32_t ms = reply.durations_ms(20 * row + column);
+        ASSERT_TRUE(ms >= 0 && ms <= right_ms) << ms << " for " << right_ms << " from " << row << " to " << column;
+        reached += is_moved ? 1 : 0;
+      }
+    }
+  });
+  EXPECT_GT(reached, 10);
+}
+
+TEST(Pairs, AStopStaysForEveryDriverWhoCanGetToItAndGoOn) {
+  int cut_off = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    if (town.random.chance(0.5)) closures.add_labels();
+    const map::MapBarriers& barriers = closures.conditions().barriers;
+    Formula formula{closures};
+    for (int trial = 0; trial < 30; ++trial) {
+      const map::Position place = town.any_position();
+      v1::Point driver = trial % 2 == 0 ? town.any_point() : point_on(town.map, {place.segment, 20'000}, true);
+      driver.set_speed(10);
+      const v1::Point stop = point_on(town.map, place, false), pickup = town.any_point();
+      v1::MatrixRequest request = pair_of(driver, pickup);
+      *request.mutable_sources(0)->add_via() = stop;
+      const v1::MatrixResponse reply = closures.matrix(request);
+      int64_t right_ms = INT64_MAX;
+      for (const map::Pass& pass : passes_at(town.map, outside_gates(town.map, barriers, formula.own_place(stop)))) {
+        const int64_t there = formula.ms(positions_in(reply.source_positions(0)), formula.with_copies(pass.arrivals));
+        const int64_t on = formula.ms({pass.departure}, positions_in(reply.target_positions(0)));
+        if (std::min(there, on) >= 0) right_ms = std::min(right_ms, there + on);
+      }
+      const Result<v1::RouteResponse> straight = closures.route({driver, stop, pickup}, 0, true);
+      ASSERT_EQ(straight ? static_cast<int>(straight->duration_ms()) : -1, reply.durations_ms(0));
+      if (right_ms == INT64_MAX) continue;
+      ASSERT_EQ(reply.durations_ms(0), right_ms) << "trial " << trial;
+      for (const v1::Moved& moved : reply.moved()) ASSERT_FALSE(moved.has_via());
+      const v1::RouteResponse turning = value_or_fail(closures.route({driver, stop, pickup}));
+      for (const v1::Moved& moved : turning.moved()) ASSERT_NE(moved.index(), 1);
+      cut_off += barriers.is_cut_off(town.map, place.segment) ? 1 : 0;
+    }
+  });
+  EXPECT_GT(cut_off, 10);
+}
+
+// Two snapshots stand for the two slots.
+TEST(Pairs, HaveTheirOwnSlotAndPlacesInAnyCall) {
+  int placed_otherwise = 0;
+  for_each_town([&](TroubledTown& town) {
+    std::array slots{town.at(TroubledTown::kMondayMs), town.at(TroubledTown::kTuesdayMs)};
+    const TimeSlot later = TimeSlot::at(TroubledTown::kMondayMs);
+    const auto ask = [&](v1::MatrixRequest request) {
+      request.set_depart_unix_ms(later.start_unix_ms - 20'000);
+      request.set_with_positions(true);
+      MidTrip<v1::MatrixRequest, v1::MatrixResponse> trip;
+      for (std::optional slot = slot_after(request, 0); slot;) {
+        v1::MatrixResponse reply = slots[*slot >= later].matrix(request);
+        reply.mutable_snapshot()->set_metric(std::to_string(slot->start_unix_ms));
+        slot = trip.accept(request, *slot, std::move(reply));
+      }
+      return value_or_fail(trip.take_answer());
+    };
+    v1::MatrixRequest request;
+    for (int row = 0; row < 8; ++row) *request.add_sources() = town.any_point();
+    *request.mutable_sources(0)->add_via() = town.any_point();
+    for (int column = 0; column < 4; ++column) *request.add_targets() = town.any_point();
+    const v1::MatrixResponse whole = ask(request);
+    for (int pair = 0; pair < 32; ++pair) {
+      const int row = pair / 4, column = pair % 4;
+      const v1::MatrixResponse alone = ask(pair_of(request.sources(row), request.targets(column)));
+      const uint32_t metric = whole.metrics().empty() ? 0 : whole.metric_indexes(pair);
+      ASSERT_EQ(whole.durations_ms(pair), alone.durations_ms(0)) << "pair " << pair;
+      ASSERT_EQ(whole.metrics().empty() ? whole.snapshot().metric() : whole.metrics(metric), alone.snapshot().metric());
+      const auto used = [&](const v1::Placement& placement) {
+        for (const v1::Placement& other : placement.others()) {
+          if (std::count(other.metric_indexes().begin(), other.metric_indexes().end(), metric) == 0) continue;
+          ++placed_otherwise;
+          return positions_in(other);
+        }
+        return positions_in(placement);
+      };
+      ASSERT_EQ(used(whole.source_positions(row)), positions_in(alone.source_positions(0)));
+      ASSERT_EQ(used(whole.target_positions(column)), positions_in(alone.target_positions(0)));
+      for (v1::Moved moved : alone.moved()) {
+        moved.set_index(moved.side() == "source" ? row : column);
+        const auto is_it = [&](const v1::Moved& one) { return one.DebugString() == moved.DebugString(); };
+        ASSERT_EQ(std::count_if(whole.moved().begin(), whole.moved().end(), is_it), 1);
+      }
+    }
+  });
+  EXPECT_GT(placed_otherwise, 20);
+}
+
+}  // namespace
+}  // namespace kestrel::query
