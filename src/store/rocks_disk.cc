@@ -161,6 +161,7 @@ class RocksDisk final : public Disk {
     boost::asio::post(cleaner_, [this] {
       const std::shared_lock lock{table_mutex_};
       if (table_) table_->log->purge();
+      if (table_) keep_spare_room();
       is_purging_ = false;
     });
   }
@@ -207,8 +208,8 @@ class RocksDisk final : public Disk {
   }
 
   uint64_t free_bytes() const override {
-    std::error_code ignored;  // Gives the largest number, and writes then find out what is wrong.
-    return fs::space(folder_, ignored).available;
+    const uint64_t free = free_on_volume();
+    return has_spare_room_ ? std::max(free, free + kSpareBytes) : free;
   }
 
  private:
@@ -217,11 +218,29 @@ class RocksDisk final : public Disk {
   using Lane = boost::asio::strand<Threads::executor_type>;
 
   static constexpr size_t kLanes = 1024;
+  // A table must write before it can delete anything. So this much of the volume is held in a file, which is given up
+  // when the table is opened on a volume that something has filled.
+  static constexpr uint64_t kSpareBytes = uint64_t{32} << 20;
 
   size_t lane_of(const std::string& name) const { return hash64(name) % lanes_.size(); }
   fs::path table_folder() const { return folder_ / "table"; }
   fs::path old_tables() const { return folder_ / "set-aside"; }
   fs::path files() const { return folder_ / "blobs"; }
+  fs::path spare_file() const { return folder_ / "SPARE"; }
+
+  uint64_t free_on_volume() const {
+    std::error_code ignored;  // Gives the largest number, and writes then find out what is wrong.
+    return fs::space(folder_, ignored).available;
+  }
+
+  // The next purge tries again if this fails.
+  void keep_spare_room() {
+    if (has_spare_room_ || free_on_volume() < 4 * kSpareBytes) return;
+    const int file = ::open(spare_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (file < 0) return;
+    has_spare_room_ = ::posix_fallocate(file, 0, kSpareBytes) == 0;
+    ::close(file);
+  }
 
   template <typename T, typename Work>
   void run(auto& threads, Done<T> done, Work work) {
@@ -240,6 +259,9 @@ class RocksDisk final : public Disk {
   Result<Opened> reopen(bool afresh) {
     const std::unique_lock lock{table_mutex_};
     table_.reset();
+    if (free_on_volume() < kSpareBytes) std::ignore = kestrel::remove_file(spare_file());
+    std::error_code no_file;
+    has_spare_room_ = fs::file_size(spare_file(), no_file) == kSpareBytes;
     if (const Result<> ready = prepare_folders(afresh); !ready) return error_of(ready);
     const bool had_table = env().FileExists(table_folder()).ok();
     auto table = std::make_unique<Table>(table_folder());
@@ -287,6 +309,7 @@ class RocksDisk final : public Disk {
   std::shared_mutex table_mutex_;
   std::unique_ptr<Table> table_;
   std::atomic<bool> is_purging_{false};
+  std::atomic<bool> has_spare_room_{false};
   // Each may hand work to those before it, and they stop in reverse.
   Threads anchor_syncer_{1};
   Threads cleaner_{1};

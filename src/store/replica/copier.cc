@@ -104,6 +104,8 @@ net::Task<> Copier::push_to(Member member) {
   const auto their_end = [&] { return peers_.received_by(member.id); };
   PagePace& pace = paces_[member.id];
   bool answering = false;
+  // A peer whose disk is full takes nothing for a long time, so it is tried with one entry and not a page.
+  bool was_in_vain = false;
   std::optional<pb::Piece> held;
   Cutting cutting;
   while (roster_.membership().lists(member.id)) {
@@ -111,7 +113,7 @@ net::Task<> Copier::push_to(Member member) {
     pb::PushRequest request;
     request.set_takes_early_reply(true);
     if (answering && from < logs_.of(self).end()) {
-      *request.mutable_page() = co_await logs_.page_for_peer(self, from, pace.bytes());
+      *request.mutable_page() = co_await logs_.page_for_peer(self, from, was_in_vain ? 1 : pace.bytes());
       if (held && cutting.is_due(from, scope_.now())) cut_to_size(*request.mutable_page(), pace.bytes(), *held);
       if (request.page().has_piece()) cutting.note_piece(from);
     }
@@ -124,7 +126,8 @@ net::Task<> Copier::push_to(Member member) {
     if (!answering && request.has_page()) cutting.note_failure(scope_.now());
     held = answering && reply->has_held() ? std::optional{reply->held()} : std::nullopt;
     const bool took_piece = held && request.page().has_piece() && held->offset() > request.page().piece().offset();
-    if (!answering || (request.has_page() && their_end() == from && !took_piece)) {
+    was_in_vain = answering && request.has_page() && their_end() == from && !took_piece;
+    if (!answering || was_in_vain) {
       co_await scope_.sleep(kRetryPause);
     } else if (their_end() >= logs_.of(self).end()) {
       const net::Future<std::monostate> woken;
@@ -142,7 +145,7 @@ net::Task<> Copier::pull(MemberId writer) {
     pb::PullRequest request;
     request.set_writer(writer.value);
     wire::save(from, *request.mutable_after());
-    request.set_max_bytes(source.pace.bytes());
+    request.set_max_bytes(logs_.has_room() ? source.pace.bytes() : 1);
     if (source.cutting.is_due(from, scope_.now())) *request.mutable_held() = source.pieces.held();
     const Instant sent = scope_.now();
     source.awaits_pulled_page = true;

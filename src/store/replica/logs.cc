@@ -72,13 +72,22 @@ void Logs::take(pb::Page& page) {
   std::vector<EntryPtr> fresh;
   for (std::string& bytes : *page.mutable_entries()) {
     Result<Entry> entry = Entry::parse(std::move(bytes));
-    if (!entry) break;
+    if (!entry || !has_room()) break;
     if (entry->position() <= (fresh.empty() ? log.end() : fresh.back()->position())) continue;
     // A page that was long on its way may hold orphans of an earlier start, which must not displace settled entries.
     if (entry->previous() < log.settled() && entry->position().epoch < roster_.cutoff(writer).epoch) break;
+    room_ -= std::min<uint64_t>(room_, entry->bytes().size());
     fresh.push_back(std::make_shared<const Entry>(std::move(*entry)));
   }
   log.append(fresh);
+}
+
+// Entries stop short of the half of the reserve at which blobs do, because only a new snapshot lets them be trimmed. On
+// a disk that something else has filled, the logs may still hold a few, so that the node can start and take orders.
+void Logs::note_free_bytes(uint64_t free_bytes) {
+  const auto excess = [](uint64_t amount, uint64_t limit) { return amount - std::min(amount, limit); };
+  const uint64_t few = std::min(budgets_.reserve_bytes / 32, free_bytes / 4);
+  room_ = std::max(excess(free_bytes, budgets_.reserve_bytes / 4 * 3), excess(few, bytes()));
 }
 
 void Logs::cover(ManifestPtr committed) {

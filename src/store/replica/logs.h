@@ -54,8 +54,11 @@ class Logs {
 
   // The next page for a peer whose copy ends at `after`. A peer that is far behind skips what is already covered.
   net::Task<pb::Page> page_for_peer(MemberId writer, Position after, size_t max_bytes);
-  // Appends what is new, if the page joins on and the disk keeps up.
+  // Appends what is new, if the page joins on and the disk keeps up and has room.
   void take(pb::Page& page);
+  // Call it before the first page, and then often.
+  void note_free_bytes(uint64_t free_bytes);
+  bool has_room() const { return room_ > 0; }
 
   // Says which batches may be trimmed or skipped.
   void cover(ManifestPtr committed);
@@ -97,6 +100,8 @@ class Logs {
   Coverage covered_;
   Coverage covered_anywhere_;
   Coverage written_off_;
+  // So many more bytes of the peers' entries may be taken.
+  uint64_t room_ = UINT64_MAX;
 };
 
 }  // namespace kestrel::store

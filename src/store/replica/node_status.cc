@@ -79,6 +79,7 @@ void Node::report_status() {
   }
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
+  logs_.note_free_bytes(free_bytes_ - std::min(free_bytes_, storage_.unwritten_bytes()));
   const bool was_whole = !status_ || status_->missing == 0;
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
       .counts = check_is_fit().has_value(),
@@ -162,6 +163,8 @@ std::string Node::state() const {
   if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
   if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
   if (phase_ == Phase::kCounting && missing_.id() != 0) return "stopped, as the store has lost confirmed data";
+  if (phase_ >= Phase::kJoining && !logs_.has_room())
+    return "waiting for a snapshot to cover the probes that it holds, as its disk is full";
   if (phase_ == Phase::kCounting && !snapshots_.holds_history())
     return "checking its older snapshots, and copying those that it lacks";
   return state_;

@@ -18,6 +18,7 @@ constexpr char kEntry = Disk::kBulkPrefix;
 constexpr char kPutByBounds = 'P';
 constexpr char kManifest = 'M';
 constexpr char kLeftBehind = 'X';
+constexpr char kReadByLeftBehind = 'Y';
 
 // The kind and then each number as eight bytes, big-endian, so that keys sort as their numbers do.
 std::string make(char kind, std::initializer_list<uint64_t> numbers = {});
@@ -63,6 +64,7 @@ class Storage {
   net::Future<Result<>> sync_anchor();
   // So much is waiting for the disk that no more probes should be taken.
   bool is_congested() const;
+  uint64_t unwritten_bytes() const { return next_.bytes + (writing_ ? writing_->bytes : 0); }
   // For how long a write has been under way.
   Duration busy_for() const;
   // The median of the last few writes.

@@ -79,9 +79,10 @@ net::Task<Result<>> Survivors::copy_logs(const pb::HelloReply& peer) {
       if (!page) co_return error_of(page);
       // Skipping ahead drops this node's own entries, which only its own snapshots make up for.
       if (page->covered() && wire::position_in(page->after()) > covered.of(end.writer)) break;
+      if (!logs_.has_room()) co_return error(Code::kResourceExhausted, "this node's disk is full");
       logs_.take(*page);
       co_await storage_.synced();
-      if (log.end() == from) break;
+      if (log.end() == from && logs_.has_room()) break;
     }
   }
   co_return Result<>{};

@@ -412,6 +412,39 @@ TEST_F(StoreStory, AFullDiskRefusesAndRecoversByItself) {
   EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
 }
 
+TEST_F(StoreStory, PeersBatchesFillNoDiskAndItsNodeServesAgainOnceASnapshotHasThem) {
+  for (const std::set<size_t>& small : {std::set{kA}, {kA, kB}}) {
+    for (const bool restarts : {false, true}) {
+      begin(3, 0, {.reserve_bytes = 1'000'000});
+      for (const size_t node : small) {
+        cluster_->node(node).disk.set_capacity(1'500'000);
+        cluster_->node(node).disk.count_table();
+      }
+      if (restarts) machine(kA).kill();
+      for (int batch = 0; batch < 200; ++batch, wait(20ms)) cluster_->send_batch(kC, {kNorth}, 10'000);
+      machine(kA).start();
+      wait(10s);
+      for (const size_t node : small) {
+        ASSERT_GT(cluster_->node(node).disk.free_bytes(), 0);
+        EXPECT_THAT(cluster_->node(node).replica().status()->state, HasSubstr("disk is full"));
+      }
+      store::Coverage covered;
+      for (SnapshotId id = 1; id <= 8; ++id, wait(5s)) {
+        for (bool more = true; more;) {
+          const RegionRead page = read({{kNorth, covered}}).front();
+          covered = page.coverage;
+          more = page.more;
+        }
+        const store::BlobHash blob = value_or_fail(cluster_->run(client_->put_blob(std::to_string(id))));
+        ASSERT_TRUE(commit({.id = id, .coverage = {covered, covered}, .blobs = {blob}}));
+      }
+      EXPECT_EQ(cluster_->node(kA).replica().status()->state, "serving");
+      append(kA);
+      EXPECT_THAT(cluster_->history().violations(), testing::IsEmpty());
+    }
+  }
+}
+
 TEST_F(StoreStory, ADeadNodeIsReplacedWithNoBatchRefused) {
   begin(3, 1);
   machine(kC).cut_power();

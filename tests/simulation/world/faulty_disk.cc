@@ -46,6 +46,7 @@ void FaultyDisk::write(std::vector<Change> changes, std::optional<AnchorMark> ma
   if (log_) unfinished_ = changes;
   enqueue(table_queue_end_, std::move(done), [this, changes = std::move(changes), mark]() -> Result<> {
     unfinished_.reset();
+    if (counts_table_ && free_bytes() == 0) return error(Code::kUnavailable, "no space left");
     const bool fails = full_ || std::exchange(fails_next_write_, false);
     if (!fails || (!full_ && world_.random().chance(0.5))) {
       apply(changes);
@@ -121,6 +122,9 @@ void FaultyDisk::remove_file(std::string name) {
 uint64_t FaultyDisk::free_bytes() const {
   uint64_t used = 0;
   for (const auto& [name, bytes] : contents_.files) used += bytes->size();
+  if (counts_table_) {
+    for (const auto& [key, value] : contents_.table) used += value->size();
+  }
   return full_ ? 0 : capacity_ - std::min(used, capacity_);
 }
 

@@ -49,6 +49,8 @@ class FaultyDisk final : public store::Disk {
   void refuse_files(bool refuses) { refuses_files_ = refuses; }
   // Only files count against it.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
+  // From now on the table counts too, and no write succeeds while nothing is free.
+  void count_table() { counts_table_ = true; }
   void stall(Duration duration);
   void set_sync_time(Duration most, Duration least = 50us) {
     most_sync_time_ = most;
@@ -92,6 +94,7 @@ class FaultyDisk final : public store::Disk {
   bool full_ = false;
   bool refuses_files_ = false;
   uint64_t capacity_ = uint64_t{1} << 40;
+  bool counts_table_ = false;
   bool lies_ = false;
   std::optional<Random> log_seeds_;
   std::unique_ptr<CheckedTable> log_;
