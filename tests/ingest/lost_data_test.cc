@@ -410,6 +410,31 @@ TEST_P(LostOrder, OnceAcceptedStopsItNoMore) {
   EXPECT_THAT(closures(), ElementsAre("new", "old"));
 }
 
+// Every volume lacks only the closure, and comes back as a copy.
+class MovedVolumes : public UnseenLostOrder {
+ protected:
+  void SetUp() override { world.run_for(20s); }
+};
+
+TEST_P(MovedVolumes, ExcuseNoLostOrderUntilAnOperatorDoes) {
+  copy_volume_after_a_snapshot();
+  std::vector<simulation::FaultyDisk::Contents> volumes;
+  volumes.reserve(cluster.disks.size());
+  for (simulation::FaultyDisk& one : cluster.disks) volumes.push_back(one.contents());
+  ASSERT_TRUE(close(restored, "bridge"));
+  for (Machine* node : cluster.ingest) node->cut_power();
+  for (size_t node = 0; node < volumes.size(); ++node) {
+    ++volumes[node].place;
+    cluster.disks[node].contents() = volumes[node];
+    cluster.ingest[node]->start();
+  }
+  world.run_for(1min);
+  expect_stopped();
+  ASSERT_TRUE(accept_loss());
+  world.run_for(10s);
+  expect_to_go_on();
+}
+
 // The witness goes on naming an order whose writer is no member.
 class FormerWriter : public LostData {
  protected:
@@ -727,6 +752,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SecondFork, testing::ValuesIn(simulation::seeds(
 INSTANTIATE_TEST_SUITE_P(Seeds, StaleTarget, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, AnchoredVolume, testing::ValuesIn(simulation::seeds(3)));
 INSTANTIATE_TEST_SUITE_P(Seeds, SecondLoss, testing::ValuesIn(simulation::seeds(6)));
+INSTANTIATE_TEST_SUITE_P(Seeds, MovedVolumes, testing::ValuesIn(simulation::seeds(2)));
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerWriter, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnseenLostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));

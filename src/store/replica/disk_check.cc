@@ -50,7 +50,7 @@ bool check_disk(const Disk::Opened& opened, Progress progress, bool is_own, pb::
       stored.mutable_copied_at()->set_sequence(progress.sequence);
     }
     // A disk that is being rebuilt is behind too, but one that was salvaged has since been taken to be whole.
-    if (is_behind && (was_whole || stored.footing().has_excused())) stored.set_outdated(true);
+    if ((is_behind || opened.lost_writes) && (was_whole || stored.footing().has_excused())) stored.set_outdated(true);
     stored.set_copied(was_whole && !opened.lost_writes && !is_behind);
     stored.set_trusted(false);
   }

@@ -17,10 +17,29 @@ net::Future<Result<Receipt>> outcome_of(const Forks::Append& append, Entry entry
   return outcome;
 }
 
+// Gives all that the coverage has of each log, apart from the gaps that it has passed over.
+pb::Missing stretches_read(const Coverage& covered, std::vector<Gap> gaps) {
+  std::ranges::sort(gaps, {}, &Gap::after);
+  pb::Missing read;
+  for (const auto& [writer, end] : covered.ends()) {
+    Position after;
+    const auto add_through = [&, writer = writer](Position last) {
+      if (after < last) wire::save(Gap{{last.epoch, last.index + 1}, after, writer}, *read.add_read_back());
+    };
+    for (const Gap& gap : gaps) {
+      if (gap.writer != writer || gap.before > end) continue;
+      add_through(gap.after);
+      after = std::max(after, {gap.before.epoch, std::max<uint64_t>(gap.before.index, 1) - 1});
+    }
+    add_through(end);
+  }
+  return read;
+}
+
 }  // namespace
 
 Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Catalog& catalog, Snapshots& snapshots,
-             const MissingSnapshots& missing)
+             MissingSnapshots& missing)
     : scope_(scope),
       storage_(storage),
       roster_(roster),
@@ -44,6 +63,10 @@ net::Task<> Forks::load() {
     if (pb::Manifest stored; stored.ParseFromString(row.value))
       left_behind_[stored.id()] = std::make_shared<const Manifest>(Manifest::from(stored));
   }
+  const Storage::Rows stretches = co_await storage_.scan_all(keys::kReadByLeftBehind);
+  for (const Disk::Row& row : stretches) {
+    if (pb::Missing read; read.ParseFromString(row.value)) read_by_[keys::number_in(row.key, 0)] = read;
+  }
   for (const auto& [writer, epoch] : roster_.forks()) scope_.spawn(put_by(writer));
 }
 
@@ -52,14 +75,17 @@ void Forks::start(Append append) {
   scope_.spawn(write_off_floors());
 }
 
-ManifestPtr Forks::forget_left_behind(SnapshotId id) {
+void Forks::forget_left_behind(SnapshotId id, SnapshotId back_in) {
   const auto kept = left_behind_.extract(id);
-  if (!kept) return nullptr;
+  if (!kept) return;
   const std::string row = keys::make(keys::kLeftBehind, {id});
   storage_.erase(row, keys::after(row));
   // Release 0.10.0 kept one, under a key with no id.
   if (left_behind_.empty()) storage_.erase(keys::make(keys::kLeftBehind), row);
-  return kept.mapped();
+  missing_.settle(*kept.mapped(), read_by_[id], back_in);
+  read_by_.erase(id);
+  const std::string stretches = keys::make(keys::kReadByLeftBehind, {id});
+  storage_.erase(stretches, keys::after(stretches));
 }
 
 std::string Forks::warning() const { return scope_.now() - warned_ < kWarnFor ? warning_ : ""; }
@@ -84,6 +110,8 @@ void Forks::keep_newest_manifest() {
   pb::Manifest stored;
   newest->save(stored);
   storage_.put(keys::make(keys::kLeftBehind, {newest->id}), stored.SerializeAsString());
+  read_by_[newest->id] = stretches_read(newest->covered_everywhere(), logs_.gaps());
+  storage_.put(keys::make(keys::kReadByLeftBehind, {newest->id}), read_by_[newest->id].SerializeAsString());
 }
 
 void Forks::warn(std::string words) {

@@ -24,7 +24,7 @@ class Forks {
   using Append = std::function<void(Entry, Writer::Done)>;
 
   Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Catalog& catalog, Snapshots& snapshots,
-        const MissingSnapshots& missing);
+        MissingSnapshots& missing);
 
   // Before the roster merges any other.
   net::Task<> load();
@@ -33,8 +33,8 @@ class Forks {
 
   // By id. There are several if the store forked again before the orders of the first had been given again.
   const std::map<SnapshotId, ManifestPtr>& left_behind() const { return left_behind_; }
-  // Gives that manifest, or null if there is none.
-  ManifestPtr forget_left_behind(SnapshotId id);
+  // Its orders are in the snapshot `back_in`. It does nothing if there is no such manifest.
+  void forget_left_behind(SnapshotId id, SnapshotId back_in);
   // For the operator. Empty unless this start has noticed a fork in the last hour.
   std::string warning() const;
 
@@ -53,8 +53,10 @@ class Forks {
   Logs& logs_;
   const Catalog& catalog_;
   Snapshots& snapshots_;
-  const MissingSnapshots& missing_;
+  MissingSnapshots& missing_;
   std::map<SnapshotId, ManifestPtr> left_behind_;
+  // This has the stretches that each of those has read. They are noted before the fork adds its own gaps.
+  std::map<SnapshotId, pb::Missing> read_by_;
   // An earlier start may have put some by.
   bool may_have_entries_ = true;
   std::string warning_;

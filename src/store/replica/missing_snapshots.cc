@@ -92,9 +92,12 @@ bool MissingSnapshots::is_from_before_init(const Named& named) const {
          (named.snapshot <= roster_.missing().before_init() || !roster_.has_seen_restart());
 }
 
-// Within an era, only a rescue settles snapshots, and then the orders that they had are back.
+// A rescue records the stretches whose orders it has brought back. Earlier releases have stored only how far its
+// manifest had got, so the rest of this works out what that shows. Within an era, only a rescue settles snapshots.
 bool MissingSnapshots::is_brought_back(const Named& named, const Receipt& order) const {
   const pb::Missing& missing = roster_.missing();
+  const auto has_it = [&](const pb::Loss& stretch) { return wire::gap_in(stretch).holds(order); };
+  if (std::ranges::any_of(missing.read_back(), has_it)) return true;
   if (named.snapshot <= roster_.eras().began_after() || named.snapshot > missing.settled()) return false;
   if (!missing.has_brought_back()) return true;
   const Position reached = Coverage{missing.brought_back()}.of(order.writer);
@@ -115,8 +118,6 @@ bool MissingSnapshots::lacks_order(const Named& named, const Coverage& held) con
   std::erase_if(rescues,
                 [&](const Rescue& one) { return one.writer != order.writer || one.epoch <= order.position.epoch; });
   const auto holds_it = [&](const Gap& gap) { return gap.holds(order); };
-  // A loss with no rescue was accepted.
-  if (rescues.empty() && std::ranges::any_of(roster_.losses(), holds_it)) return false;
   if (std::ranges::none_of(logs_.gaps(), holds_it)) return !held.covers(order) && !logs_.covered().covers(order);
   return std::ranges::none_of(rescues, [&](const Rescue& one) {
     return one.holds(order.position) && has_reached(one, order, logs_.gaps()) && logs_.covered().covers(one.successor);
@@ -152,8 +153,7 @@ void MissingSnapshots::look_again() {
   roster_.note_missing(news);
 }
 
-void MissingSnapshots::settle(const Manifest& through, SnapshotId back_in) {
-  pb::Missing news;
+void MissingSnapshots::settle(const Manifest& through, pb::Missing news, SnapshotId back_in) {
   news.set_settled(through.id);
   through.covered_everywhere().save(*news.mutable_brought_back());
   news.set_least_target(back_in);

@@ -34,8 +34,8 @@ class MissingSnapshots {
   // A round that was under way may have published in spite of the stop.
   void look_again();
 
-  // The snapshot `back_in` has all orders of the lost ones up to `through`.
-  void settle(const Manifest& through, SnapshotId back_in);
+  // The snapshot `back_in` has all orders of the lost ones up to `through`, which has read the stretches in `news`.
+  void settle(const Manifest& through, pb::Missing news, SnapshotId back_in);
   // Begins an era, which gives up all that is missing and whatever else is not in the store.
   void give_up(uint64_t era);
 

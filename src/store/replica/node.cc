@@ -76,8 +76,11 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_is_stopped(missing_.id() != 0);
   logs_.synced_ends().save(*reply.mutable_ends());
   reply.set_blobs_to_copy(snapshots_.blobs_to_copy());
-  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED))
+  if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) {
     newest->covered_everywhere().save(*reply.mutable_covered());
+    reply.set_lacks_newest_blobs(
+        std::ranges::any_of(newest->blobs, [this](BlobHash blob) { return blobs_.size_of(blob) == 0; }));
+  }
   co_return reply;
 }
 
@@ -117,6 +120,7 @@ net::Task<> Node::open(const Start& start) {
   co_await logs_.load(covered);
   co_await forks_.load();
   co_await storage_.synced();
+  logs_.note_free_bytes(disk_.free_bytes());
   phase_ = Phase::kSurveying;
   scope_.after(kKeptAfterStart, [this, newest] {
     if (newest && phase_ == Phase::kSurveying) logs_.drop(newest->covered_everywhere());
@@ -126,7 +130,8 @@ net::Task<> Node::open(const Start& start) {
 }
 
 net::Task<std::optional<uint64_t>> Node::survey() {
-  set_state(roster_.outdated() ? "waiting for ingest nodes with sound disks, as its own is an old copy"
+  set_state(roster_.outdated()
+                ? "waiting for ingest nodes with sound disks, as its own is an old copy or has lost writes"
             : roster_.cluster() != 0 && options_.restarts_cautiously
                 ? "waiting for enough other ingest nodes, as --cautious-restart asks"
             : roster_.cluster() != 0 ? "waiting for a majority of ingest nodes"
@@ -152,12 +157,14 @@ net::Task<std::optional<uint64_t>> Node::survey() {
     const Membership members = has_grown ? Membership::from(verdict.roster.membership()) : roster_.membership();
     if (roster_.outdated() && members.all_voters() == Members{roster_.self()}) {
       set_state(
-          "the only ingest node, and its disk is an old copy; put the newer disk back, or run `kestrel members salvage "
-          "--accept-data-loss`");
+          "the only ingest node, and its disk is an old copy or has lost writes; put any newer disk back, or run "
+          "`kestrel members salvage --accept-data-loss`");
     } else if (verdict.kind == Verdict::Kind::kOwnCluster) {
       // No peer has answered, or none that a copy could lean on.
-      const bool is_alone = verdict.roster.cluster() == 0 || (roster_.copied() && !verdict.roster.trusted());
-      if (!is_alone || confirmed_ == roster_.cluster() || are_seeds_accounted_for(roster_, options_.seeds, answers_))
+      const bool may_be_old = roster_.copied() || options_.restarts_cautiously;
+      const bool is_alone = verdict.roster.cluster() == 0 || (may_be_old && !verdict.roster.trusted());
+      if (!is_alone || confirmed_ == roster_.cluster() ||
+          are_seeds_accounted_for(roster_, options_.seeds, answers_, options_.restarts_cautiously))
         break;
       set_state(
           "waiting for the other nodes of --ingest, as its disk is from a cluster without them; if that is "
@@ -259,7 +266,7 @@ net::Task<> Node::join(uint64_t epoch) {
   scope_.every(kTrimPeriod, [this] { trim(); });
 
   std::string doing = roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes";
-  if (roster_.outdated()) doing += ", as its own is an old copy";
+  if (roster_.outdated()) doing += ", as its own is an old copy or has lost writes";
   co_await catch_up(std::move(doing), Recovery::kPatience, options_.restarts_cautiously);
   if (roster_.copied() && !recovery_.has_met_sound_disk()) roster_.note_restore(catalog_.newest_id());
   roster_.trust();

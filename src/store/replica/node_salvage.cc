@@ -66,9 +66,7 @@ void Node::write_off_lost_batches() {
   roster_.note_missing(news);
 }
 
-void Node::forget_left_behind(SnapshotId id, SnapshotId back_in) {
-  if (const ManifestPtr kept = forks_.forget_left_behind(id)) missing_.settle(*kept, back_in);
-}
+void Node::forget_left_behind(SnapshotId id, SnapshotId back_in) { forks_.forget_left_behind(id, back_in); }
 
 net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {
   std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();

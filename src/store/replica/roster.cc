@@ -21,6 +21,19 @@ Progress trusted_part_of(const pb::Progress& entry) {
   return progress_of(entry.has_while_trusted() ? entry.while_trusted() : entry);
 }
 
+// True if there was news.
+bool merge_read_back(const pb::Missing& theirs, pb::Missing& ours) {
+  std::set<Gap> before;
+  for (const pb::Loss& stretch : ours.read_back()) before.insert(wire::gap_in(stretch));
+  std::set<Gap> all = before;
+  for (const pb::Loss& stretch : theirs.read_back()) all.insert(wire::gap_in(stretch));
+  while (all.size() > kMostLosses) all.erase(all.begin());
+  if (all == before) return false;
+  ours.clear_read_back();
+  for (const Gap& stretch : all) wire::save(stretch, *ours.add_read_back());
+  return true;
+}
+
 }  // namespace
 
 Progress progress_in(const pb::Roster& roster, MemberId member) {
@@ -365,7 +378,8 @@ bool Roster::merge_missing(const pb::Missing& other) {
     missing_.clear_brought_back();
     brought_back.save(*missing_.mutable_brought_back());
   }
-  const bool has_news = has_later_order || has_more_back || other.ahead() > missing_.ahead() ||
+  const bool has_more_read = merge_read_back(other, missing_);
+  const bool has_news = has_later_order || has_more_back || has_more_read || other.ahead() > missing_.ahead() ||
                         other.passed_over() > missing_.passed_over() || other.settled() > missing_.settled() ||
                         (other.accepted() && !missing_.accepted()) || other.skipped() > missing_.skipped() ||
                         other.least_target() > missing_.least_target() || other.before_init() > missing_.before_init();

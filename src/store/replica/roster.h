@@ -61,7 +61,8 @@ class Roster {
   bool copied() const { return copied_; }
   // Whether that node's disk is a copy which no roster so far has shown to be old.
   bool is_unrefuted_copy(const pb::Roster& theirs) const;
-  // Not trusted, because it is behind its anchor. Even a node with no peers then waits for an operator.
+  // Not trusted, because it is behind its anchor or has lost writes. Even a node with no peers then waits for an
+  // operator.
   bool outdated() const { return outdated_; }
   void distrust();
   void trust();

@@ -69,17 +69,17 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
 }
 
 bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& seeds,
-                             const std::map<std::string, pb::Roster>& answers) {
+                             const std::map<std::string, pb::Roster>& answers, bool is_cautious) {
   pb::Roster stored;
   own.describe(stored);
-  // A disk that is not trusted may have forgotten that the cluster grew, perhaps by the learners that it names.
+  // A disk that may be old may have forgotten that the cluster grew, perhaps by the learners that it names.
+  const bool is_current = own.trusted() && !is_cautious;
   std::set<std::string> urls{seeds.begin(), seeds.end()};
   for (const Member& learner : own.membership().learners) {
-    if (!own.trusted()) urls.insert(learner.url);
+    if (!is_current) urls.insert(learner.url);
   }
   const size_t accounted_for = std::ranges::count_if(urls, [&](const std::string& url) {
-    if (own.trusted() ? has_known(stored, url) : std::ranges::count(own.membership().voters, Member{url}) > 0)
-      return true;
+    if (is_current ? has_known(stored, url) : std::ranges::count(own.membership().voters, Member{url}) > 0) return true;
     const auto answer = answers.find(url);
     return answer != answers.end() && (answer->second.cluster() == own.cluster() ||
                                        !Membership::from(answer->second.membership()).lists(own.self().id));
@@ -118,7 +118,9 @@ std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
   for (const Result<pb::HelloReply>& reply : replies) {
     if (!reply) continue;
     const pb::Roster& roster = reply->roster();
-    if (roster.cluster() != own.cluster() || !(roster.trusted() || roster.copied() || roster.outdated())) continue;
+    const bool is_half_rebuilt =
+        reply->lacks_newest_blobs() && !roster.trusted() && !roster.copied() && !roster.outdated();
+    if (roster.cluster() != own.cluster() || is_half_rebuilt) continue;
     Coverage theirs{reply->covered()};
     if (!theirs.covers(covered) || covered.covers(theirs)) continue;
     covered = std::move(theirs);

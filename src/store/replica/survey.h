@@ -26,7 +26,7 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
 // node's real peers are slow to start. True if most of `seeds` have belonged to the disk's cluster, or have answered
 // and lay no claim to this node.
 bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& seeds,
-                             const std::map<std::string, pb::Roster>& answers);
+                             const std::map<std::string, pb::Roster>& answers, bool is_cautious);
 
 // Whether a cluster that this node is in, or that lists it, can work without an operator.
 bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
@@ -34,7 +34,8 @@ bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>
 // The present eras of the other stores of this cluster that still confirm data.
 std::set<uint64_t> find_working_rivals(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
 
-// The URL of the node whose snapshots cover most, if that is more than `covered` and its disk is whole, however old.
+// The URL of the node whose snapshots cover most, if that is more than `covered`. Whatever is known against its
+// disk, only a node that is being rebuilt and has yet to copy its newest snapshot is passed over.
 std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
                                            const std::vector<Result<pb::HelloReply>>& replies);
 

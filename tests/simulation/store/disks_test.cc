@@ -472,6 +472,69 @@ TEST_F(DiskStory, ALoneDiskThatLostWritesWaitsForTheSeedsUnlessItIsSalvaged) {
   EXPECT_TRUE(comes_to_serve(kA));
 }
 
+TEST_F(DiskStory, TheOnlyNodeWaitsForAnOperatorIfItsDiskHasLostWrites) {
+  begin(1);
+  cluster_->stop_watching_disks();
+  append(kA);
+  cut_all_power();
+  disk(kA).lost_writes = true;
+  machine(kA).start();
+  wait(20s);
+  EXPECT_FALSE(counts(kA));
+  EXPECT_THAT(status(kA)->state, HasSubstr("members salvage"));
+  ASSERT_TRUE(salvage(kA));
+  EXPECT_TRUE(comes_to_serve(kA));
+}
+
+TEST_F(DiskStory, AnImageFromWhenTheNodeWasAloneWaitsIfItRestartsCautiously) {
+  cluster_->stop_watching_disks();
+  ASSERT_TRUE(change({kA}, {kA}));
+  const FaultyDisk::Contents image = disk(kA);
+  ASSERT_TRUE(change({kA}, {kA, kB, kC}));
+  const Receipt receipt = append(kB);
+  wait(1s);
+  cut_all_power();
+  cluster_->replace_disk(kA, image);
+  cluster_->node(kA).restarts_cautiously = true;
+  machine(kA).start();
+  wait(20s);
+  EXPECT_FALSE(counts(kA));
+  machine(kB).start();
+  machine(kC).start();
+  ASSERT_TRUE(comes_to_serve(kA));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+}
+
+TEST_F(DiskStory, ASalvageIsRefusedBesideANodeWithLaterSnapshotsWhateverIsKnownAgainstItsDisk) {
+  for (const bool is_torn : {true, false}) {
+    begin(5);
+    cluster_->stop_watching_disks();
+    ASSERT_TRUE(commit(seal(1)));
+    machine(kA).cut_power();
+    append(kB);
+    ASSERT_TRUE(commit(seal(2)));
+    wait(2s);
+    FaultyDisk::Contents kept = disk(kB);
+    kept.lost_writes = is_torn;
+    append(kB);
+    wait(2s);
+    cut_all_power();
+    // Otherwise C shows that the disk is old, and is then lost too.
+    if (!is_torn) machine(kC).start();
+    cluster_->replace_disk(kB, kept);
+    machine(kB).start();
+    wait(5s);
+    machine(kC).cut_power();
+    machine(kA).start();
+    wait(5s);
+    const Result<> refused = salvage(kA);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message, HasSubstr(machine(kB).url() + " has later snapshots"));
+    ASSERT_TRUE(salvage(kB));
+    EXPECT_TRUE(comes_to_serve(kB));
+  }
+}
+
 TEST_F(DiskStory, ANodeSaysThatItsDiskIsFull) {
   EXPECT_EQ(status(kA)->disk_warning, "");
   cluster_->node(kA).disk.set_capacity(100 << 20);
