@@ -62,9 +62,10 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       closures_(loop, maps, store_, workers, bulletin_),
       overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, orders_, closures_),
-      rescue_(loop, replica, store_, bulletin_, orders_, map_orders_),
       backups_(loop, router, maps, replica, store_, calendar_, bulletin_, orders_),
       history_(loop, router, store_, calendar_, orders_),
+      week_rescue_(loop, maps, store_, workers, bulletin_, history_),
+      rescue_(loop, replica, store_, bulletin_, orders_, map_orders_, week_rescue_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);

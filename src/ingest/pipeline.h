@@ -73,9 +73,10 @@ class Pipeline {
   ClosureGuard closures_;
   OverrideDesk overrides_;
   MapDesk map_orders_;
-  OverrideRescue rescue_;
   BackupDesk backups_;
   HistoryDesk history_;
+  WeekRescue week_rescue_;
+  OverrideRescue rescue_;
   // Only the one thread that reports uses these. A fleet may well be mostly bicycles.
   mutable LossWatch rejected_;
   mutable LossWatch ignored_{95};

@@ -434,6 +434,25 @@ TEST_F(JoinedWeek, RoadsKeepTheirPacesWhenTheirRegionsBecomeOne) {
   expect_own_paces(seal(town_.map(), request).week);
 }
 
+TEST_F(JoinedWeek, ARollBackTellsTheSameFileOnOtherRoadsFromARepeat) {
+  const Town cut = town(1);
+  maps_.add(cut.map());
+  const Files west = typical(town_.map(), town_.segment("AB"), 10, 1);
+  const pb::Week former = imported(town_.map(), {west});
+  const auto back_from = [&](std::string_view name, float pace, float rush) {
+    const RegionId region = cut.map().region_of(cut.segment(name));
+    Files again = typical(cut.map(), cut.segment(name), pace, rush);
+    again.sources = west.sources;
+    pb::SealRequest request = inheriting(cut.map(), imported(cut.map(), {again}, {}, false, region), former);
+    request.mutable_inheritance()->mutable_sources(0)->set_region(region.value);
+    return seal(town_.map(), request).week;
+  };
+  const pb::Week joined = back_from("BC", 1, 2);
+  EXPECT_FALSE(snapshot::is_damaged(joined));
+  expect_own_paces(joined);
+  EXPECT_EQ(snapshot::blobs_of(back_from("AB", 10, 1)), snapshot::blobs_of(former));
+}
+
 TEST_F(JoinedWeek, OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes) {
   Files file = typical(town_.map(), town_.segment("BC"), 1, 2);
   const pb::Week before = imported(town_.map(), {file});

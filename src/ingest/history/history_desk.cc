@@ -48,10 +48,15 @@ net::Task<> HistoryDesk::offer(net::Call<pb::WeekOffer, pb::Empty> call) {
         Code::kFailedPrecondition,
         "this cluster takes history only from a command of release 0.11.0 or later; import the same files with that"));
   }
-  pb::Order order;
-  (*order.mutable_week() = call.request()).set_until_unix_ms(calendar_.unix_ms() + kOfferLastsMs);
-  const Result<> stored = co_await book_.append(order);
+  const Result<> stored = co_await give(call.request());
   stored ? call.reply(pb::Empty{}) : call.reply(error_of(stored));
+}
+
+net::Task<Result<>> HistoryDesk::give(pb::WeekOffer offer) {
+  offer.set_until_unix_ms(calendar_.unix_ms() + kOfferLastsMs);
+  pb::Order order;
+  *order.mutable_week() = std::move(offer);
+  return book_.append(std::move(order));
 }
 
 // The calendar may have stepped either way.

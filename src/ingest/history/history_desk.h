@@ -14,6 +14,8 @@ class HistoryDesk {
   HistoryDesk(net::Loop& loop, net::Router& router, store::StoreClient& store, const snapshot::Calendar& calendar,
               OrderBook& book);
 
+  // Stores an offer for a region's owner, which lapses unless that takes it soon.
+  net::Task<Result<>> give(snapshot::pb::WeekOffer offer);
   void drop_lapsed_offers(snapshot::pb::Manifest& manifest) const;
 
  private:

@@ -89,6 +89,16 @@ class Heir {
   WeekTables week_;
 };
 
+// Whether the former week has learned from some of the table's files on some of its roads. The files alone do not show
+// that, as a region which was cut from this one learns them anew if they had none of its roads before.
+bool repeats_files(const WeekTable& carried, const WeekTables& former, size_t segments) {
+  const std::vector<float> passages = carried.sums.passages(segments);
+  const auto is_driven = [&](const history::RoadSum& sum) { return passages[sum.road] > 0; };
+  return std::ranges::any_of(former.tables, [&](const WeekTable& own) {
+    return own.overlaps(carried) && std::ranges::any_of(own.sums.roads, is_driven);
+  });
+}
+
 // Adds what was learned on the other map to the week that the region had before.
 WeekTables rolled_back(WeekTables former, WeekTables learned) {
   uint32_t half_hours = 0;
@@ -96,10 +106,6 @@ WeekTables rolled_back(WeekTables former, WeekTables learned) {
     half_hours += table.origin() == pb::WeekTable::LIVE_FEED ? table.sources.size() : 0;
   for (WeekTable& table : former.tables) table.about.set_age(table.about.age() + half_hours);
   inherit_all(former);
-  for (WeekTable& table : learned.tables) {
-    // Such files were imported again after a loss on the other map. The table is dropped if it has no others.
-    if (table.origin() != pb::WeekTable::LIVE_FEED && former.knows_any_of(table)) table.about.set_is_broken(true);
-  }
   for (WeekTable& table : learned.tables) former.add(std::move(table));
   former.half_hours_owed = std::max(former.half_hours_owed, learned.half_hours_owed);
   return former;
@@ -141,6 +147,17 @@ Result<WeekTables> inherit_tables(const pb::SealRequest& request, const map::Lib
     std::erase_if(known->tables, [&](const WeekTable& table) {
       return is_roll_back && (table.about.is_inherited() || table.origin() == pb::WeekTable::LOAN);
     });
+    for (WeekTable& table : known->tables) {
+      if (!is_roll_back || table.origin() == pb::WeekTable::LIVE_FEED || !former->knows_any_of(table)) continue;
+      WeekTables one{*from, RegionId{source.region()}};
+      one.tables.push_back(table);
+      Heir trial{request, map, region};
+      trial.take(*from, RegionId{source.region()}, std::move(one));
+      // Such files were imported again after a loss on the other map. The table is dropped if it has no others.
+      for (const WeekTables carried = std::move(trial).finish(); const WeekTable& there : carried.tables) {
+        if (repeats_files(there, *former, map.region(region).segments.size())) table.about.set_is_broken(true);
+      }
+    }
     heir.take(*from, RegionId{source.region()}, std::move(*known));
   }
   WeekTables week = std::move(heir).finish();

@@ -195,6 +195,10 @@ bool WeekKeeper::take_offer(const Stored& offer, WeekTables& week, Stored& store
   const Result<> taken =
       WeekTables::load(map_, region_, offer, snapshot::source_of(blobs_)).and_then([&](WeekTables given) -> Result<> {
         if (snapshot::is_of_old_release(offer)) return error(Code::kInvalidArgument, "an earlier release has made it");
+        if (is_to_regain(offer)) {
+          for (WeekTable& table : given.tables) week.regain(std::move(table));
+          return {};
+        }
         if (given.tables.size() != 1 || given.tables[0].sources.empty())
           return error(Code::kInvalidArgument, "it does not say what it was learned from");
         WeekTable files = WeekTable::of_files(std::move(given.tables[0].sources), std::move(given.tables[0].sums));

@@ -21,8 +21,16 @@ pb::Week offer_to_reset(const pb::Week& known) {
   return offer;
 }
 
+pb::Week offer_to_regain(std::deque<WeekTable> lost, const pb::Week& known, snapshot::Blobs& blobs) {
+  pb::Week offer;
+  offer.set_generation(1);
+  for (WeekTable& table : lost) *offer.add_tables() = table.save(blobs);
+  offer.set_losses(known.losses());
+  return offer;
+}
+
 uint64_t mark_of_offer(const pb::Week& offer) {
-  uint64_t mark = offer.is_repeat() ? 1 : 0;
+  uint64_t mark = offer.is_repeat() ? 1 : is_to_regain(offer) ? 2 : 0;
   for (const store::BlobHash blob : snapshot::blobs_of(offer)) mark = mix64(mark + blob);
   return mark;
 }

@@ -94,6 +94,10 @@ bool WeekTable::is_like(const WeekTable& other) const {
          about.is_broken() == other.about.is_broken();
 }
 
+bool WeekTable::overlaps(const WeekTable& other) const {
+  return std::ranges::any_of(other.sources, [this](const Source& source) { return lists_overlap_of(*this, source); });
+}
+
 void WeekTable::add(WeekTable more) {
   const uint32_t age = std::min(about.age(), more.about.age());
   for (WeekTable* table : {this, &more}) {
@@ -218,6 +222,32 @@ Table WeekTables::lacking(const WeekTable& repeated) const {
     return of_prior[road] > kEnough * std::min(passages, kMostOfPrior) ? 0.F : 1.F;
   });
   return wanted.shortfall_of(had, segments(), kEnough);
+}
+
+size_t WeekTables::sources_displaced_by(const WeekTable& lost) const {
+  size_t count = 0;
+  for (const WeekTable& table : tables) {
+    if (!table.overlaps(lost)) continue;
+    if (table.origin() != lost.origin()) return SIZE_MAX;
+    count += std::ranges::count_if(table.sources, [&](const Source& one) { return !lost.sources.contains(one); });
+  }
+  return count;
+}
+
+// Nothing can teach the live feed's half hours again, so the side that has heard more of them is kept.
+bool WeekTables::misses(const WeekTable& lost) const {
+  const size_t news =
+      std::ranges::count_if(lost.sources, [this](const Source& one) { return !knows(one) && !awaits(one); });
+  return lost.origin() != About::LOAN && news > (lost.origin() == About::LIVE_FEED ? sources_displaced_by(lost) : 0);
+}
+
+void WeekTables::regain(WeekTable lost) {
+  if (!misses(lost)) return;
+  if (lost.origin() != About::LIVE_FEED && sources_displaced_by(lost) != 0) lost.about.set_is_broken(true);
+  if (!lost.about.is_broken()) std::erase_if(tables, [&](const WeekTable& own) { return own.overlaps(lost); });
+  // The week of the map before may lack these files too, so a roll-back must carry them.
+  if (lost.origin() == About::PROBE_FILES || lost.origin() == About::VENDOR) lost.about.clear_is_inherited();
+  add(std::move(lost));
 }
 
 void WeekTables::learn(const history::Lesson& lesson) {

@@ -20,6 +20,8 @@ struct WeekTable {
   Origin origin() const { return about.origin(); }
   // Whether the two would be one table, if both were learned on the same map.
   bool is_like(const WeekTable& other) const;
+  // Whether it has learned from any of the other's probes.
+  bool overlaps(const WeekTable& other) const;
   // Adds a table of the same region. The older of the two first fades to the other's age.
   void add(WeekTable more);
   // Adds the blobs, and returns `about` with their names.
@@ -57,6 +59,12 @@ class WeekTables {
   // The sums of files that it knows, on the roads that have come since with a new map.
   history::Table lacking(const WeekTable& repeated) const;
 
+  // Whether a table from the lost side of a fork has something to give it.
+  bool misses(const WeekTable& lost) const;
+  // Takes such a table in place of those that it has grown from. If both sides have added files to one table, their
+  // sums cannot be parted. The lost one is then used as a broken table, until its files are imported again.
+  void regain(WeekTable lost);
+
   // These need sources that it does not know.
   void learn(const history::Lesson& lesson);
   void add(WeekTable table);
@@ -82,6 +90,8 @@ class WeekTables {
                     const std::vector<bool>& is_apart);
   // Drops the broken tables that `is_due`.
   void drop_broken(const std::function<bool(const WeekTable&)>& is_due);
+  // Counts the sources that it would lose if that table took the place of those which it overlaps.
+  size_t sources_displaced_by(const WeekTable& lost) const;
   bool is_mended(const WeekTable& broken) const;
   uint32_t name_for(const WeekTable& file) const;
   void fold_tables(const history::UsualWeek& usual, history::ChangeWatch* watch);

@@ -1,5 +1,6 @@
 #include "ingest/overrides/override_rescue.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "snapshot/format.h"
@@ -26,13 +27,13 @@ bool has_sealed(const snapshot::Snapshot& snapshot, const pb::Manifest& orders) 
 }  // namespace
 
 OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::StoreClient& store,
-                               const snapshot::Bulletin& bulletin, OrderBook& orders, MapDesk& maps)
-    : replica_(replica), store_(store), bulletin_(bulletin), orders_(orders), maps_(maps), scope_(loop) {
+                               const snapshot::Bulletin& bulletin, OrderBook& orders, MapDesk& maps, WeekRescue& weeks)
+    : replica_(replica), store_(store), bulletin_(bulletin), orders_(orders), maps_(maps), weeks_(weeks), scope_(loop) {
   scope_.spawn(run());
 }
 
 net::Task<> OverrideRescue::run() {
-  while (true) {
+  for (std::string hindrance;;) {
     co_await scope_.sleep(kCheckPeriod);
     const store::ManifestPtr left_behind = replica_.status()->left_behind;
     if (!left_behind || !bulletin_.newest()) continue;
@@ -43,6 +44,8 @@ net::Task<> OverrideRescue::run() {
       if (rescued) rescued = co_await await_snapshot_of_all_orders();
     }
     if (rescued) replica_.forget_left_behind(left_behind->id, bulletin_.newest()->id());
+    if (!rescued && std::exchange(hindrance, rescued.error().message) != hindrance)
+      spdlog::warn("what was confirmed before the fork is not all back yet: {}", hindrance);
   }
 }
 
@@ -63,15 +66,42 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
   if (!manifest) co_return error_of(manifest);
   const Result<OrderBook::Orders> present = co_await read_orders_after(stored.id);
   if (!present) co_return error_of(present);
+  for (const snapshot::Confirmed kind : snapshot::kAllConfirmed) {
+    const Result<> rescued = co_await rescue(kind, *manifest, **present);
+    if (!rescued) co_return rescued;
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<>> OverrideRescue::rescue(snapshot::Confirmed kind, const pb::Manifest& lost,
+                                           const pb::Manifest& present) {
+  switch (kind) {
+    case snapshot::Confirmed::kOverrides:
+      co_return co_await rescue_overrides(lost, present);
+    case snapshot::Confirmed::kMaps:
+      co_return co_await rescue_maps(lost.maps().order());
+    case snapshot::Confirmed::kWeeks:
+      co_return co_await weeks_.rescue(lost);
+    case snapshot::Confirmed::kDrains:
+      // A drain has no version, so nothing shows which side's order is the later.
+      if (!std::ranges::equal(lost.drained(), present.drained())) {
+        spdlog::error("the drained nodes were [{}] on the other side of the fork; repeat any drain that is lost",
+                      fmt::join(lost.drained(), ", "));
+      }
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<>> OverrideRescue::rescue_overrides(const pb::Manifest& lost, const pb::Manifest& present) {
   pb::Order drawn;
-  drawn.set_drawn(manifest->overrides().drawn());
+  drawn.set_drawn(lost.overrides().drawn());
   const Result<> noted = co_await orders_.append(drawn);
   if (!noted) co_return noted;
 
-  const pb::OverrideTable left = snapshot::overrides_to_carry(*manifest);
-  const auto own = co_await snapshot::with_void_names(store_, left, (*present)->overrides());
+  const pb::OverrideTable left = snapshot::overrides_to_carry(lost);
+  const auto own = co_await snapshot::with_void_names(store_, left, present.overrides());
   if (!own) co_return error_of(own);
-  const auto theirs = co_await snapshot::with_void_names(store_, (*present)->overrides(), *own);
+  const auto theirs = co_await snapshot::with_void_names(store_, present.overrides(), *own);
   if (!theirs) co_return error_of(theirs);
   for (const pb::Override& entry : own->overrides()) {
     if (snapshot::is_outvoted(*theirs, entry)) {
@@ -82,10 +112,10 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
       continue;
     }
     // The read has every change up to that refusal which will ever be acknowledged.
-    const Result<> ordered = co_await order_again(entry, manifest->map(), theirs->refused_through());
+    const Result<> ordered = co_await order_again(entry, lost.map(), theirs->refused_through());
     if (!ordered) co_return ordered;
   }
-  co_return co_await rescue_maps(manifest->maps().order());
+  co_return Result<>{};
 }
 
 // A store that is stopped for the fork must not put an earlier one into service.
