@@ -115,6 +115,7 @@ class Session {
     const Instant until = BootClock::now() + from_seconds(options_.timeout_s);
     request.set_version(value_or_fail(call(client::kDrawVersion, {}, until)).version());
     has_tried_again_ = false;
+    given_ = request;
     const auto stored = call(snapshot::kOrderMap, request, until);
     if (stored) return;
     const bool is_unsure = is_transient(stored.error().code) || has_tried_again_;
@@ -127,19 +128,21 @@ class Session {
   Status watch(const std::string& map_id, IsOrdered is_ordered, IsDone is_done) const {
     const Instant deadline = BootClock::now() + from_seconds(options_.timeout_s);
     std::string shown = "the order is stored, and waits for the next snapshot";
-    for (uint64_t ordered_as_of = 0;; std::this_thread::sleep_for(kPollPeriod)) {
+    bool has_shown = false;
+    for (SnapshotId looked_at = 0;; std::this_thread::sleep_for(kPollPeriod)) {
       Result<Status> reply = call(cluster::kStatus, {}, deadline);
       if (!reply) fail(reply.error().code, "the order is stored, but cannot be followed: {}", reply.error().message);
       Status& status = *reply;
       // A leader that has just started may know an older snapshot, or none and only its own --map.
       if (status.maps().as_of() >= seen_before_ && is_ordered(status.maps())) {
         if (is_done(status)) return status;
-        ordered_as_of = status.maps().as_of();
+        has_shown = true;
         const std::string progress = progress_in(status, map_id);
         if (!progress.empty() && std::exchange(shown, progress) != progress) fmt::print(stderr, "{}\n", progress);
-      } else if (ordered_as_of != 0 && status.maps().as_of() > ordered_as_of) {
+      } else if (status.maps().as_of() > looked_at && (has_shown || is_overtaken_in(status.maps().as_of()))) {
         fail(Code::kAborted, "a later order has taken the place of this one; see `kestrel status`");
       }
+      looked_at = std::max(looked_at, status.maps().as_of());
       if (BootClock::now() > deadline) fail(Code::kAborted, "not done yet, but the cluster goes on: {}", shown);
     }
   }
@@ -150,6 +153,16 @@ class Session {
   }
 
  private:
+  // The status shows only the order that has won, and the two may have entered one snapshot.
+  bool is_overtaken_in(SnapshotId id) const {
+    snapshot::pb::GetSnapshotRequest request;
+    request.set_id(id);
+    const auto reply = call_any(caller_, options_.any.url, snapshot::kGetSnapshot, request, kCallPatience);
+    if (!reply) return false;
+    const snapshot::pb::MapOrder& order = reply->manifest().maps().order();
+    return (given_.has_stage() ? order.staged().version() : order.last_switch().version()) > given_.version();
+  }
+
   template <typename In, typename Out>
   Result<Out> call(const net::Method<In, Out>& method, const In& request, Instant until) const {
     for (const Instant deadline = std::max(until, BootClock::now() + kCallPatience);;
@@ -167,6 +180,7 @@ class Session {
   const Options& options_;
   net::LoopThread caller_;
   mutable SnapshotId seen_before_ = 0;
+  mutable OrderMapRequest given_;
   // A wrong URL should fail at once.
   mutable bool has_answered_ = false;
   mutable bool has_tried_again_ = false;

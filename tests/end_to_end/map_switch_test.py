@@ -331,6 +331,18 @@ class ThroughABusyNode(TwoMaps):
         self.tool("map", "switch")
         self.assertIn(self.old, succeed("map", "rollback", "--url", self.relay(lets_pass)))
 
+    def test_a_switch_ends_if_it_is_cancelled_before_it_has_seen_its_order(self):
+        calls = []
+
+        def lets_pass(path):
+            if calls and calls[-1].endswith("/OrderMap") and not path.endswith("/OrderMap"):
+                self.tool("map", "rollback")
+            calls.append(path)
+            return True
+
+        self.tool("map", "stage", self.next_map)
+        self.assertIn("a later order", run("map", "switch", "--url", self.relay(lets_pass), "--timeout", 60).stderr)
+
 
 class Mistakes(TwoMaps):
     def refusal(self, *words):
