@@ -217,6 +217,9 @@ void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, 
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   query::recall_avoid(maps_, request);
+  const bool is_bulk = client::is_bulk(request);
+  if (is_bulk && exchange.request().headers.find(client::kOnlySmallHeader))
+    return done(error(Code::kAborted, "this is a large call; send it again without {}", client::kOnlySmallHeader));
   const Served& served = served_now(per_loop_.at(&exchange.loop()));
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
   context.floor = awaited_floor(request, served.snapshot);
@@ -225,7 +228,7 @@ void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, 
     if (context.is_gathered && (queries_ == nullptr || !context.session->multiplexed))
       context.home = home_of_gathered(request, served);
   }
-  const Duration patience = client::is_bulk(request)          ? kBulkPatience
+  const Duration patience = is_bulk                           ? kBulkPatience
                             : context.floor > served.snapshot ? kStagingPatience
                                                               : kQuickPatience;
   context.deadline = std::min(context.deadline, context.admitted + patience);

@@ -47,6 +47,9 @@ constexpr std::string_view kPassOnHeader = "Kestrel-Pass-On";
 constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 // On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
 constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
+// A large call that has this header gets `aborted` at once. So a balancer needs no rule of its own for which calls
+// deserve its short tries.
+constexpr std::string_view kOnlySmallHeader = "Kestrel-Only-Small";
 
 // Whether a call is a tour, each of whose legs has a metric of its own. The dwells of a matrix's `via` make none.
 bool has_dwells(const v1::RouteRequest& request);

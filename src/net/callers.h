@@ -53,7 +53,7 @@ class Caller {
 
   // Whether it has lately brought more calls than some thread could answer.
   bool is_pressing(Instant now) const { return now < presses_until_.load(std::memory_order_relaxed); }
-  // Whether that thread also had a named caller that kept within its share.
+  // Whether that thread also had another caller that kept within its share.
   bool is_greedy(Instant now) const { return now < greedy_until_.load(std::memory_order_relaxed); }
   void note_pressing(Instant now, bool is_beside_modest_caller) {
     presses_until_.store(now + 1s, std::memory_order_relaxed);

@@ -78,16 +78,23 @@ std::string with_prefix(std::string_view message) {
   return body;
 }
 
-Result<> unwrap(std::string& body, bool may_be_compressed, size_t max_bytes) {
+Result<bool> read_prefix(std::string_view body, bool may_be_compressed) {
   if (body.size() < kPrefixBytes || announced_length(body) != body.size() - kPrefixBytes) {
     return error(Code::kInvalidArgument, "the body is not exactly one gRPC message");
   }
-  if (body[0] == 0) {
+  const bool is_compressed = body[0] != 0;
+  if (is_compressed && (body[0] != 1 || !may_be_compressed)) {
+    return error(Code::kInvalidArgument, "the message is marked as compressed, but no grpc-encoding says how");
+  }
+  return is_compressed;
+}
+
+Result<> unwrap(std::string& body, bool may_be_compressed, size_t max_bytes) {
+  const Result<bool> is_compressed = read_prefix(body, may_be_compressed);
+  if (!is_compressed) return error_of(is_compressed);
+  if (!*is_compressed) {
     body.erase(0, kPrefixBytes);
     return {};
-  }
-  if (body[0] != 1 || !may_be_compressed) {
-    return error(Code::kInvalidArgument, "the message is marked as compressed, but no grpc-encoding says how");
   }
   return inflated(std::string_view{body}.substr(kPrefixBytes), max_bytes).map([&](std::string message) {
     body = std::move(message);

@@ -17,6 +17,9 @@ std::string with_prefix(std::string_view message);
 // `may_be_compressed`. Fails with `invalid_argument` if the body is anything else or inflates beyond `max_bytes`.
 Result<> unwrap(std::string& body, bool may_be_compressed, size_t max_bytes);
 
+// Makes the same checks without inflating, and gives whether the message that follows the prefix is compressed.
+Result<bool> read_prefix(std::string_view body, bool may_be_compressed);
+
 // Reads a grpc-timeout, rounding up to milliseconds.
 std::optional<uint64_t> timeout_ms(std::string_view field);
 // The wait to ask of a refused call. gRPC waits that long before it tries even another node, so it must leave time.

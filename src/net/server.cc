@@ -7,6 +7,7 @@
 #include <limits>
 #include <unordered_map>
 
+#include "base/priority.h"
 #include "net/asio/server_connection.h"
 #include "net/asio/tcp_state.h"
 #include "net/asio/tls.h"
@@ -149,7 +150,10 @@ class Listener : public std::enable_shared_from_this<Listener> {
     const Caller& caller = service_.options.security.caller_of(request);
     const Instant now = loop_.now();
     if (caller.is_greedy(now)) return Lobby::Standing::kGreedy;
-    return caller.is_named() && !caller.is_pressing(now) ? Lobby::Standing::kModest : Lobby::Standing::kUsual;
+    // The holders of the token files have a share too, wherever there are named callers to share with.
+    const Security& security = service_.options.security;
+    const bool has_share = caller.is_named() || (security.callers && security.knows_caller(request));
+    return has_share && !caller.is_pressing(now) ? Lobby::Standing::kModest : Lobby::Standing::kUsual;
   }
 
   bool has_room(Lobby::Rank rank) const {
@@ -196,10 +200,14 @@ class Listener : public std::enable_shared_from_this<Listener> {
 }  // namespace
 
 struct Server::Parts {
-  explicit Parts(ServerOptions options) : service(std::move(options)) {}
+  explicit Parts(ServerOptions options) : service(std::move(options)) {
+    service.inflating = &inflating.loop();
+    inflating.loop().post(yield_to_calls);
+  }
 
   Service service;
   std::deque<Worker> workers;
+  LoopThread inflating{"inflate"};
   LoopThread accepting{"accept"};
   std::shared_ptr<Listener> listener;
   std::weak_ptr<Listener> started_listener;
@@ -271,6 +279,7 @@ void Server::stop() {
   parts_->listener.reset();
   parts_->accepting.stop();
   for (Worker& worker : parts_->workers) worker.thread.stop();
+  parts_->inflating.stop();
 }
 
 }  // namespace kestrel::net

@@ -144,6 +144,25 @@ void note_unused_within(const std::string& pointer, Json value, const FieldMap& 
   }
 }
 
+// The parser refuses a whole document for one whole number beyond 64 bits, such as a SIM card's. The API lets any
+// number be quoted, so quoting those changes no meaning.
+std::string with_long_numbers_quoted(std::string_view json) {
+  constexpr size_t kMostSafeDigits = 18;
+  std::string quoted;
+  while (!json.empty()) {
+    size_t size = std::clamp<size_t>(json.find_first_not_of("+-.0123456789eE"), 1, json.size());
+    if (json.front() == '"') {
+      while (size < json.size() && json[size] != '"') size += json[size] == '\\' ? 2 : 1;
+      size = std::min(size + 1, json.size());
+    }
+    const std::string_view token = json.substr(0, size);
+    const bool is_long = size > kMostSafeDigits && token.find_first_not_of("-0123456789") == std::string_view::npos;
+    quoted += is_long ? fmt::format(R"("{}")", token) : token;
+    json.remove_prefix(size);
+  }
+  return quoted;
+}
+
 bool is_absent(Json value) { return value.is_null() || (value.is_string() && value.get_string_length().value() == 0); }
 
 }  // namespace
@@ -171,7 +190,12 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
   if (json.size() > LineReader::kMaxLineBytes) return error(Code::kInvalidArgument, "{}", LineReader::damage_in(json));
   thread_local simdjson::dom::parser parser;
   simdjson::dom::object object;
-  if (const auto problem = parser.parse(json.data(), json.size()).get(object)) {
+  simdjson::error_code problem = parser.parse(json.data(), json.size()).get(object);
+  if (problem == simdjson::NUMBER_ERROR) {
+    const std::string quoted = with_long_numbers_quoted(json);
+    problem = parser.parse(quoted.data(), quoted.size()).get(object);
+  }
+  if (problem != simdjson::SUCCESS) {
     if (problem == simdjson::INCORRECT_TYPE) return error(Code::kInvalidArgument, "expected an object");
     return error(Code::kInvalidArgument, "malformed JSON: {}", simdjson::error_message(problem));
   }

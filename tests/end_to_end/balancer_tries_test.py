@@ -104,6 +104,14 @@ class Tries(unittest.TestCase):
                 self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
                 self.assertTrue(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S), way)
 
+    def test_haproxy_gives_short_tries_to_any_long_query_that_fits_its_buffer(self):
+        """The node says which of them are large calls. These nodes say nothing."""
+        self.first_ports = itertools.count(free_ports(), 7)  # The shared block has too few left.
+        for method in ("Matrix", "Place", "Batch"):
+            for way, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy]):
+                threading.Thread(target=call, args=[via, url, SERVICE + method, MARK.ljust(20000)], daemon=True).start()
+                self.assertTrue(all(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S) for _ in range(2)), (way, method))
+
     def test_haproxy_gives_no_short_try_to_a_zone_that_has_been_silent_for_a_moment(self):
         for _, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy], checks_s=[0, 0.3, 0.3]):
             for late in self.nodes[1:]:

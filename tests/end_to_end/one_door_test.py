@@ -72,9 +72,7 @@ class GatheredBatches(ClusterTest):
         trips = [{"matrix": {"sources": [middle], "targets": [middle]}} for middle in self.middles]
         os.kill(lost["pid"], signal.SIGKILL)
         bare = re.compile(r"^kestrel_region_replicas{.*} 0$", re.M)
-        wait_for("the loss to be known", lambda: bare.search(get(f"{live['url']}/metrics")[1]))
-        # Every node lacks those regions alike, so a balancer must go on sending it the calls for the others.
-        self.assertEqual(get(f"{live['url']}/ready")[0], 200)
+        wait_for("the loss to be known", lambda: bare.search(get(f"{relay}/metrics")[1]))
 
         def outcomes(url, calls):
             status, reply = post(url, "Batch", {"calls": calls}, headers=GATHERED)
@@ -85,6 +83,8 @@ class GatheredBatches(ClusterTest):
         self.assertEqual(sorted(by_outcome), ["aborted", "answered"])
         for url, order in itertools.product([live["url"], relay], itertools.permutations(by_outcome)):
             self.assertEqual(outcomes(url, [by_outcome[outcome] for outcome in order]), list(order))
+        # Every node lacks those regions alike, so a balancer must go on sending it the calls for the others.
+        self.assertEqual(get(f"{live['url']}/ready")[0], 200)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,9 @@
 #include <sstream>
 
 #include "net/echo_server.h"
+#include "net/frames.h"
+#include "net/gzip.h"
+#include "net/raw_client.h"
 #include "net/tracing.h"
 
 namespace kestrel::net {
@@ -55,6 +58,62 @@ TEST(Callers, OneWhoseCallsFillTheMemoryLeavesRoomForAnothers) {
   EXPECT_THAT(LoopThread("unnamed", {"query"}).call(url, kEcho, text("a"), kPatience),
               FailsWith(Code::kResourceExhausted, "too many calls"));
   EXPECT_TRUE(LoopThread("named", {"one"}).call(url, kEcho, text("a"), kPatience));
+}
+
+TEST(Callers, ATryThatIsResetFreesItsPlaceAtOnce) {
+  EchoServer echo{{.security = {.secret = "secret", .callers = two_callers(1)}}};
+  const auto call = [](uint32_t stream, std::string_view path, std::string_view body) {
+    return header(stream, "POST", path, {{"authorization", "Bearer one"}, {"content-type", "application/json"}}) +
+           frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, std::string{body});
+  };
+  RawClient client{echo.start()};
+  client.send(preface(65'535) + call(1, kHold.path, "{}"));
+  const TextCall held = echo.held.get_future().get();
+  client.send(frame(NGHTTP2_RST_STREAM, 0, 1, big_endian(NGHTTP2_CANCEL, 4)) +
+              call(3, kEcho.path, R"({"receipt":"a"})"));
+  EXPECT_THAT(client.read(R"("})"), testing::EndsWith(R"({"receipt":"a"})"));
+}
+
+TEST(Callers, ACallThatANodePassesOnDoesNotCountAgain) {
+  const auto callers = two_callers(1);
+  EchoServer echo{{.security = {.secret = "secret", .callers = callers}}};
+  ASSERT_TRUE(callers->find_by_name("dispatch").begin_call().value());
+  Request request = encode_request(kEcho.path, text("a"));
+  request.headers.add(kCallerHeader, "dispatch");
+  const std::string& url = echo.start();
+  EXPECT_EQ(LoopThread("node", {"secret"}).send(url, request, kPatience)->status, 200);
+  EXPECT_EQ(LoopThread("caller", {"one"}).send(url, request, kPatience)->status, 429);
+}
+
+std::string gzipped_echo(size_t spaces, std::string_view fields = "") {
+  Response packed = make_response(200, kJsonType, std::string(spaces, ' ') + R"({"receipt":"a"})");
+  gzip_if_large(packed);
+  return fmt::format(
+      "POST {} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Encoding: gzip\r\n{}"
+      "Content-Length: {}\r\n\r\n{}",
+      kEcho.path, fields, packed.body.size(), packed.body);
+}
+
+TEST(Callers, ACallBeyondItsLimitIsRefusedBeforeItIsInflated) {
+  const auto callers = two_callers(1);
+  EchoServer echo{{.security = {.secret = "secret", .callers = callers}, .max_body_bytes = 1 << 20}};
+  RawClient client{echo.start()};
+  const std::string too_large = gzipped_echo(2 << 20, "Authorization: Bearer one\r\n");
+  EXPECT_THAT(client.send(too_large).read(R"("})"), testing::HasSubstr("inflates to over"));
+  ASSERT_TRUE(callers->find_by_name("dispatch").begin_call().value()) << "the refusal has freed its place";
+  EXPECT_THAT(client.send(too_large).read(R"("})"), testing::HasSubstr("max_in_flight"));
+}
+
+TEST(Callers, ALargeQueryIsInflatedWhileItsLoopAnswersOthers) {
+  EchoServer echo;
+  RawClient client{echo.start()};
+  // The large call is complete only with the last write, which has the small one too.
+  const std::string large = gzipped_echo(1 << 20, "Kestrel-Call: 1\r\n");
+  const std::string small =
+      "POST /test/Echo HTTP/1.1\r\nHost: localhost\r\nKestrel-Call: 2\r\n"
+      "Content-Type: application/json\r\nContent-Length: 2\r\n\r\n{}";
+  client.send(large.substr(0, large.size() - 1));
+  EXPECT_THAT(client.send(large.back() + small).read(R"({"receipt":"a"})"), testing::HasSubstr("Kestrel-Call: 2"));
 }
 
 TEST(Tracing, TheWaitIsToldApartFromTheWorkAndALongIdIsIgnored) {

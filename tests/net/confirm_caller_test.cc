@@ -28,5 +28,30 @@ TEST(ConfirmCaller, OneThatWaitsGetsAnOrdinaryResponseEvenIfItHasHalfClosed) {
   }
 }
 
+TEST(LookForCaller, ANumberedCallIsGoneOnceItsCallerHasClosedButNotWhileThatStillReads) {
+  for (const bool still_reads : {true, false}) {
+    EchoServer echo;
+    std::optional<RawClient> client{echo.start()};
+    client->send(
+        fmt::format("POST {} HTTP/1.1\r\nHost: localhost\r\nKestrel-Call: 1\r\n"
+                    "Content-Type: application/json\r\nContent-Length: 2\r\n\r\n{{}}",
+                    kHold.path));
+    const TextCall held = echo.held.get_future().get();
+    still_reads ? void(client->finish()) : client.reset();
+    const auto is_gone = [&] {
+      std::promise<bool> seen;
+      held.loop().post([&] { seen.set_value(held.exchange().session().presence_of(1, true) == Presence::kGone); });
+      return seen.get_future().get();
+    };
+    const Instant end = BootClock::now() + (still_reads ? 200ms : kPatience);
+    while (!is_gone() && BootClock::now() < end) std::this_thread::sleep_for(5ms);
+    EXPECT_EQ(is_gone(), !still_reads);
+    held.reply(text("a"));
+    if (still_reads) {
+      EXPECT_EQ(client->read("\r\n"), "HTTP/1.1 200 OK\r\n");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::net

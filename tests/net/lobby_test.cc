@@ -84,6 +84,13 @@ TEST_F(LobbyTest, AModestCallerWaitsOnlyForTheFirstLookAndAGreedyOnesMatchingCal
   EXPECT_THAT(let_in, ElementsAre(modest));
 }
 
+TEST_F(LobbyTest, FindsATokenAfterALongUrl) {
+  const int modest =
+      arrive(fmt::format("GET /table/{} HTTP/1.1\r\nAuthorization: Bearer modest\r\n\r\n", std::string(9'000, '1')));
+  lobby.review(kStart + Lobby::kFirstLook);
+  EXPECT_THAT(let_in, ElementsAre(modest));
+}
+
 TEST_F(LobbyTest, OnlyPlainCallsWaitLongAndNoneForEver) {
   const int trip = arrive(kTrip, true);
   const int live = arrive("GET /live?probe HTTP/1.1\r\n\r\n");

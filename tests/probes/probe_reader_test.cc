@@ -17,6 +17,18 @@ std::vector<std::string> read(std::string text) {
   return rows;
 }
 
+TEST(JsonProbe, AWholeNumberBeyond64BitsLosesNoFix) {
+  const auto probe =
+      probe_in_json(R"({"sim":{"id":-89000000000000000017},"driver":189000000000000000017,)"
+                    R"("vehicle":"a \" 89000000000000000017","unixMs":1800000000500,"lon":1e1,"lat":48})",
+                    {});
+  ASSERT_TRUE(probe) << probe.error().message;
+  EXPECT_EQ(probe->driver(), "189000000000000000017");
+  EXPECT_EQ(probe->vehicle(), "a \" 89000000000000000017");
+  EXPECT_EQ(probe->lon(), 10);
+  EXPECT_FALSE(probe_in_json(R"({"driver":"a","unixMs":1800000000500,"lon":1-1,"lat":48})", {}));
+}
+
 TEST(ProbeReader, ReadsOneProbeInEveryForm) {
   const std::vector<std::string> expected{
       R"({"driver":"007","unixMs":"1800000000500","lon":-8.5,"lat":41.25,"speed":0})"};

@@ -1,6 +1,7 @@
 """What the calls take, and how it becomes their requests."""
 
 import contextlib
+import functools
 import math
 import operator
 from collections.abc import Iterator, Mapping, Sequence, Sized
@@ -13,14 +14,9 @@ import numpy.typing as npt
 
 from .answers import Navigation, Route
 from .messages import Message, pb
+from .sizes import is_large, work_of
 from .transport import KestrelError
 
-# A node takes a batch of more work for a large call.
-MAX_WORK = 64
-# Placing more points is a large call.
-MAX_QUICK_PLACINGS = 256
-# So is navigating along more segments.
-MAX_QUICK_SEGMENTS = 10_000
 # So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
 _FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int, "sequence": int}
 
@@ -99,6 +95,9 @@ def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
         if value is not None and (not isinstance(value, (float, np.floating)) or math.isfinite(value)):
             name = "unix_ms" if name == "unixMs" else name
             fields[name] = _FIELD_TYPES.get(name, float)(value)
+    # A signed counter that has run over, or -1 for none, says nothing of a fix's order.
+    if not 0 <= fields.get("sequence", 0) < 2**64:
+        del fields["sequence"]
     return fields
 
 
@@ -146,16 +145,22 @@ class Query:
 
     method: str
     request: Message
-    # Nodes queue larger calls behind each other.
-    is_bulk: bool
-    # What it costs a node, in single trips. 0 if it cannot be in a batch.
-    work: int = 0
     is_matching: bool = False
     # Whether it has what a node of 0.8.0 would ignore.
     has_trails: bool = False
     is_mixed: bool = False
     # Whether it is a tour, each of whose legs has a metric of its own.
     has_dwells: bool = False
+
+    @functools.cached_property
+    def is_bulk(self) -> bool:
+        """Nodes queue larger calls behind each other."""
+        return is_large(self.method, self.request)
+
+    @functools.cached_property
+    def work(self) -> int:
+        """What it costs a node, in single trips. 0 if it cannot be in a batch."""
+        return work_of(self.method, self.request)
 
     @property
     def is_live(self) -> bool:
@@ -167,8 +172,8 @@ class Query:
         )
 
 
-def _work_of_trails(points: list[dict[str, Any]]) -> int:
-    return sum(3 for point in points if point.get("trail"))
+def _has_trails(points: list[dict[str, Any]]) -> bool:
+    return any(point.get("trail") for point in points)
 
 
 def _has_dwells(points: list[dict[str, Any]]) -> bool:
@@ -214,14 +219,9 @@ class MatrixCall:
         request.with_distances, request.with_positions = bool(self.distances), bool(self.hints)
         choose_metric(request, self.avoid, self.depart)
         request.with_range = bool(self.with_range)
-        pairs, of_trails = len(rows) * len(columns), _work_of_trails(rows + columns)
-        is_bulk = pairs > (10 if self.distances and len(columns) > 1 else 100) or (
-            len(columns) > 1 and of_trails > MAX_WORK
-        )
-        work = (1 + pairs // 7) * (2 if self.distances else 1) + of_trails
         is_mixed = any(row.get("profile") not in (None, "", self.profile or "car") for row in rows)
         is_matching = len(rows) > 1 and len(columns) == 1
-        return Query("Matrix", request, is_bulk, work, is_matching, of_trails > 0, is_mixed)
+        return Query("Matrix", request, is_matching, _has_trails(rows + columns), is_mixed)
 
 
 @dataclass(frozen=True)
@@ -247,10 +247,7 @@ class RouteCall:
         with checked():
             request.alternatives, request.with_steps = int(self.alternatives), bool(self.steps)
         request.with_segment_times = bool(self.segment_times)
-        is_bulk = len(stops) > (3 if request.continue_straight else 8) or request.alternatives > 0 or request.with_steps
-        of_trails = _work_of_trails(stops)
-        work = 3 * max(len(stops) - 1, 1) + of_trails
-        return Query("Route", request, is_bulk, work, has_trails=of_trails > 0, has_dwells=_has_dwells(stops))
+        return Query("Route", request, has_trails=_has_trails(stops), has_dwells=_has_dwells(stops))
 
 
 @dataclass(frozen=True)
@@ -292,9 +289,7 @@ class NavigateCall:
                 request.min_saving_ms = round(self.min_saving * 1000)
         choose_metric(request, route.snapshot.avoid if self.avoid is None else self.avoid, self.depart)
         has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
-        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS or len(ahead) > 6 or request.with_steps
-        work, has_dwells = 12 * (1 + len(ahead)), _has_dwells([start, *ahead, end])
-        return Query("Navigate", request, is_bulk, work, has_trails=has_trails, has_dwells=has_dwells)
+        return Query("Navigate", request, has_trails=has_trails, has_dwells=_has_dwells([start, *ahead, end]))
 
     def take(self, request: Message, reply: Message) -> Navigation:
         """Brings the route's progress up to date."""

@@ -7,8 +7,6 @@ import numpy as np
 
 from .answers import Isochrone, Matrix, Navigation, Placements, Receipt, Route, Snapshot, Trace
 from .calls import (
-    MAX_QUICK_PLACINGS,
-    MAX_WORK,
     Avoid,
     Fix,
     MatrixCall,
@@ -27,6 +25,7 @@ from .calls import (
 from .gatherer import Gatherer, batch_of
 from .messages import Message, decode_reply, outcome_of, pb
 from .overrides import Overrides
+from .sizes import MAX_WORK
 from .transport import LOCK, KestrelError, Transport
 
 Urls = str | Sequence[str]
@@ -45,6 +44,14 @@ def _split_by_zone(urls: Urls | Mapping[str, Urls], zone: str | None) -> tuple[l
         return [], _listed(urls)
     near = [url for name, some in urls.items() if name == zone for url in _listed(some)]
     return near, [url for name, some in urls.items() if name != zone for url in _listed(some)]
+
+
+def _query_or_error(call: Call) -> Query | KestrelError:
+    try:
+        with checked():
+            return call.query()
+    except KestrelError as failure:
+        return failure
 
 
 def _read_result(result: Message, call: Call, query: Query) -> Matrix | Route | Navigation | KestrelError:
@@ -83,8 +90,7 @@ class Client:
         # to none. Turn it on where a stale time is worse, as in a fare. See journal/defaults.md.
         refuse_degraded: bool = False,
     ) -> None:
-        """`bulk_timeout` is for probes, traces and large batches, for matrices of over 100 pairs, or 10 with distances
-        to several targets, for routes of over 8 points, and for navigating along over 10,000 segments."""
+        """`bulk_timeout` is for probes, and for what the API's limits list as large calls."""
         near, far = _split_by_zone(urls, zone)
         self._transport = Transport(near + far, token, ca_file, near=len(near))
         self._gatherer = Gatherer(self._transport)
@@ -141,7 +147,7 @@ class Client:
         fields = fields_of_points("points", points)
         with checked():
             request = pb.PlaceRequest(points=fields, profile=on_wire(profile))
-        return Placements.read(self._ask(Query("Place", request, is_bulk=len(fields) > MAX_QUICK_PLACINGS)))
+        return Placements.read(self._ask(Query("Place", request)))
 
     # `steps` adds directions. Off, as it makes a large call. Turn it on for a driver. See journal/steps.md.
     def route(
@@ -184,7 +190,15 @@ class Client:
     def batch(self, calls: Iterable[Call]) -> list[Any]:
         """Each call's answer, or the error that it would raise alone. All are under one snapshot."""
         listed = list(calls)
-        queries = [call.query() for call in listed]
+        made = [_query_or_error(call) for call in listed]
+        queries = [query for query in made if isinstance(query, Query)]
+        results = iter(self._ask_together(queries) if queries or not listed else ())
+        return [
+            _read_result(next(results), call, query) if isinstance(query, Query) else query
+            for call, query in zip(listed, made)
+        ]
+
+    def _ask_together(self, queries: list[Query]) -> list[Message]:
         for query in queries:
             query.request.refuse_degraded = self._refuse_degraded
         request = batch_of(queries)
@@ -192,7 +206,7 @@ class Client:
         is_bulk = any(query.is_bulk for query in queries) or sum(query.work for query in queries) > MAX_WORK
         reply = self._call("Batch", request, self._timeout_for(is_bulk, all(query.is_live for query in queries)))
         self.raise_floor(reply.snapshot_id)
-        return [_read_result(*each) for each in zip(reply.results, listed, queries, strict=True)]
+        return list(reply.results)
 
     def navigate(
         self,
@@ -243,7 +257,7 @@ class Client:
             request = pb.IsochroneRequest(point=centre, inbound=bool(inbound), profile=on_wire(profile))
             request.seconds.extend(round(float(time)) for time in np.atleast_1d(seconds))
         choose_metric(request, avoid, depart)
-        return Isochrone.read(self._ask(Query("Isochrone", request, is_bulk=True)))
+        return Isochrone.read(self._ask(Query("Isochrone", request)))
 
     # `keep_to_roads` drives round where the map lacks a road, so that nearly every trace is in one piece. Off, as a
     # fare would include the detour. Turn it on for directions. See journal/trips-from-traces.md.
@@ -256,7 +270,7 @@ class Client:
         with checked():
             request = pb.MatchRequest(fixes=[fields_of(fix) for fix in listed], profile=on_wire(profile))
             request.keep_to_roads, request.with_positions = keep_to_roads, positions
-        return Trace.read(self._ask(Query("Match", request, is_bulk=True)))
+        return Trace.read(self._ask(Query("Match", request)))
 
     def push_probes(self, probes: Iterable[Probe], *, backfill: bool = False, sender: str = "") -> Receipt:
         """Returns once a majority of ingest nodes has synced the accepted probes.

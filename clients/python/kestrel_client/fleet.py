@@ -4,8 +4,9 @@ from collections.abc import Hashable, Mapping
 from dataclasses import replace
 from typing import Any
 
-from .calls import MAX_QUICK_PLACINGS, Point
+from .calls import Point
 from .client import Client
+from .sizes import MAX_QUICK_PLACINGS
 
 
 def _without_hinted_fields(fix: Point) -> Point:

@@ -6,8 +6,9 @@ import threading
 import time
 from dataclasses import dataclass, field
 
-from .calls import MAX_WORK, Query
+from .calls import Query
 from .messages import Message, decode_reply, outcome_of, pb
+from .sizes import MAX_WORK
 from .transport import LOCK, MAX_TIMEOUT_S, RETRIED_CODES, KestrelError, Transport
 
 # A call leaves at once while fewer requests of its urgency are under way.

@@ -121,7 +121,7 @@ void Http1Server::next_request() {
   ticket_ = {};
 }
 
-const Ticket& Http1Server::issue_ticket(bool keep_alive) {
+Ticket& Http1Server::issue_ticket(bool keep_alive) {
   in_turn_ = parser_->call == 0;
   ticket_.call = parser_->call;
   ticket_.keep_alive = keep_alive && !connection_.is_beyond_limit() && !(in_turn_ && connection_.should_move());
@@ -140,11 +140,12 @@ Presence Http1Server::presence(const Ticket& ticket) {
   return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
 }
 
-// Nothing is read while a plain call is unanswered, so only the kernel knows whether its caller has closed. A caller
-// that ends its side as soon as it has sent is a script that waits to read, as one that gives up has waited first.
-// Under TLS the two look alike, since the farewell of one that gives up is bytes too.
+// Nothing is read while a plain call is unanswered, and no caller that has ended its input says whether it still reads.
+// So only the kernel knows whether such a caller has closed. One that ends its side as soon as it has sent is a script
+// that waits to read, as one that gives up has waited first. Under TLS the two look alike, since the farewell of one
+// that gives up is bytes too.
 Presence Http1Server::look_for_caller(uint64_t call, bool prods) {
-  if (call != 0) return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
+  if (call != 0 && !connection_.has_input_ended()) return Presence::kWaiting;
   const Presence presence = tcp::presence(connection_.descriptor());
   if (presence != Presence::kUnknown) return presence;
   if (has_prodded_) return connection_.presence_by_tcp();

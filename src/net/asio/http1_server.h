@@ -33,7 +33,7 @@ class Http1Server final : public Protocol {
   Result<> make_room_for_body();
   Result<> hold_body(size_t size, size_t capacity);
   void next_request();
-  const Ticket& issue_ticket(bool keep_alive);
+  Ticket& issue_ticket(bool keep_alive);
 
   ServerConnection& connection_;
   // The request being read. While it is skipped, it has been answered and its body is thrown away.

@@ -235,11 +235,15 @@ bool Http2Server::turn_away(Stream& stream) {
 }
 
 void Http2Server::take_request(Stream& stream) {
+  if (stream.grpc_type && stream.request.target == kHealthWatchPath) {
+    const Result<> whole = grpc::unwrap(stream.request.body, stream.may_be_compressed, kLargestOpenBodyBytes);
+    return whole ? start_watching(stream) : refuse(stream, error_response(whole.error()));
+  }
   if (stream.grpc_type) {
-    const size_t limit = stream.ticket.granted == Access::kOpen ? kLargestOpenBodyBytes : stream.ticket.max_body_bytes;
-    const Result<> whole = grpc::unwrap(stream.request.body, stream.may_be_compressed, limit);
-    if (!whole) return refuse(stream, error_response(whole.error()));
-    if (stream.request.target == kHealthWatchPath) return start_watching(stream);
+    const Result<bool> is_compressed = grpc::read_prefix(stream.request.body, stream.may_be_compressed);
+    if (!is_compressed) return refuse(stream, error_response(is_compressed.error()));
+    stream.request.body.erase(0, grpc::kPrefixBytes);
+    stream.ticket.is_compressed = *is_compressed;
   }
   if (turn_away(stream)) return;
   hold_input(stream, 0);
@@ -357,6 +361,8 @@ void Http2Server::on_stream_closed(int32_t id, uint32_t /*error_code*/) {
   auto closed = streams_.extract(id);
   if (!closed) return;
   if (opening_ == &closed.mapped()) opening_ = nullptr;
+  // A balancer resets a try and sends the next. A push goes on without its caller, and so it keeps its place.
+  if (closed.mapped().ticket.granted == Access::kQuery) closed.mapped().ticket.end_call();
   output_bytes_ -= closed.mapped().output_bytes;
   if (closed.mapped().input_bytes > 0) hold_input(closed.mapped(), 0);
 }

@@ -17,6 +17,9 @@ namespace {
 // A caller that is this far behind with reading is not read from until it is less so.
 constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 
+// Inflating this much takes under a millisecond. A query with more is inflated where it holds up no other call.
+constexpr size_t kMostInflatedInTurn = size_t{256} << 10;
+
 // A call of a paced method is overdue after this.
 constexpr Duration kOverdue = 250ms;
 
@@ -219,22 +222,57 @@ Result<> ServerConnection::hold_input(size_t bytes, Access access) {
   return held;
 }
 
-void ServerConnection::dispatch(Ticket ticket, Request request) {
+void ServerConnection::dispatch(Ticket& ticket, Request request) {
+  // A call that a node passes on counts there already, and that node may have sent it twice.
+  const bool may_count =
+      ticket.is_query_or_push() && ticket.caller->is_named() && !service_.options.security.presents_secret(request);
+  const Result<bool> is_counted = may_count ? ticket.caller->begin_call() : false;
+  if (!is_counted) return answer(ticket, error_response(is_counted.error()));
+  if (*is_counted) ticket.is_counted = std::make_shared<bool>(true);
+  ticket.arrived = last_read() - (ticket.granted == Access::kQuery ? unread_for() : 0s);
   if (ticket.is_compressed) {
-    Result<std::string> body = inflated(request.body, ticket.max_inflated_bytes());
-    if (!body) return answer(ticket, error_response(body.error()));
+    const size_t most = ticket.max_inflated_bytes();
+    const size_t most_here = ticket.granted == Access::kQuery ? std::min(most, kMostInflatedInTurn) : most;
+    Result<std::string> body = inflated(request.body, most_here);
+    if (!body) return most_here < most ? inflate_aside(ticket, std::move(request)) : turn_down(ticket, body.error());
     request.body = std::move(*body);
   }
+  run(ticket, std::move(request));
+}
+
+void ServerConnection::inflate_aside(const Ticket& ticket, Request request) {
   Result<ByteBudget::Share> charge = memory_.charge_call(request, ticket);
-  if (!charge) return answer(ticket, error_response(charge.error()));
-  const Result<bool> is_counted = ticket.is_query_or_push() ? ticket.caller->begin_call() : false;
-  if (!is_counted) return answer(ticket, error_response(is_counted.error()));
-  ticket.is_counted = *is_counted;
+  if (!charge) return turn_down(ticket, charge.error());
+  ++unanswered_;
+  auto go_on = [this, ticket, weak = weak_from_this()](Request whole, Result<std::string> body) {
+    const auto self = weak.lock();
+    if (!self || is_closed()) return ticket.end_call();
+    --unanswered_;
+    if (!body) return turn_down(ticket, body.error());
+    whole.body = std::move(*body);
+    run(ticket, std::move(whole));
+  };
+  service_.inflating->post([request = std::move(request), charge = std::move(*charge), go_on, weak = weak_from_this(),
+                            most = ticket.max_inflated_bytes(), mailbox = loop().mailbox()]() mutable {
+    Result<std::string> body = weak.expired() ? caller_gone() : inflated(request.body, most);
+    mailbox->post([request = std::move(request), body = std::move(body), go_on]() mutable {
+      go_on(std::move(request), std::move(body));
+    });
+  });
+}
+
+void ServerConnection::turn_down(const Ticket& ticket, const Error& why) {
+  ticket.end_call();
+  answer(ticket, error_response(why));
+}
+
+void ServerConnection::run(Ticket ticket, Request request) {
+  Result<ByteBudget::Share> charge = memory_.charge_call(request, ticket);
+  if (!charge) return turn_down(ticket, charge.error());
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = last_read();
   const bool is_query = ticket.granted == Access::kQuery;
-  ticket.arrived = last_read() - (is_query ? unread_for() : 0s);
   session_->restraints.has_more_to_read = has_filled_buffer();
   ticket.is_paced = ticket.route->is_paced;
   if (ticket.is_paced) paced_since_.insert(ticket.arrived);
@@ -263,7 +301,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
 Callback<void(Response)> ServerConnection::way_back(const Ticket& ticket, ByteBudget::Share charge) {
   // It runs only on the loop's thread, which the census outlives.
   auto deliver = [this, &calls = census_.calls, ticket, weak = weak_from_this()](Response response) {
-    if (ticket.is_counted) ticket.caller->end_call();
+    ticket.end_call();
     if (const auto self = weak.lock()) return respond(ticket, std::move(response));
     if (ticket.granted == Access::kQuery)
       calls.count(ticket.route->number, CallCounts::kAbandoned, BootClock::now() - ticket.arrived, ticket.caller);

@@ -56,7 +56,7 @@ class ServerConnection final : public Wire {
   Result<> hold_input(size_t bytes, Access access);
 
   // Each request ends in one of these. A dispatched one is charged anew, so hold_input() must no longer count it.
-  void dispatch(Ticket ticket, Request request);
+  void dispatch(Ticket& ticket, Request request);
   void answer(Ticket ticket, Response response);
   // No more requests are taken, and it closes after the last response.
   void wind_down() { closing_ = true; }
@@ -67,6 +67,10 @@ class ServerConnection final : public Wire {
   void obey_restraints(size_t bytes_read);
   void read_on_in_turn(size_t bytes_read);
   void recognize_caller(const Request& request);
+  void inflate_aside(const Ticket& ticket, Request request);
+  // These two take a call that has been counted. The second gives it, inflated, to its handler.
+  void turn_down(const Ticket& ticket, const Error& why);
+  void run(Ticket ticket, Request request);
   Callback<void(Response)> way_back(const Ticket& ticket, ByteBudget::Share charge);
   void respond(const Ticket& ticket, Response response);
   bool is_abandoned(const Ticket& ticket, Duration took);

@@ -23,6 +23,8 @@ struct Service {
 
   ServerOptions options;
   const Router* router = nullptr;
+  // This loop inflates large queries, one at a time and at a low priority.
+  Loop* inflating = nullptr;
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
   SlowCallLog slow_calls;

@@ -18,6 +18,10 @@ struct Ticket {
   }
   size_t max_inflated_bytes() const { return granted == Access::kOpen ? kLargestOpenBodyBytes : max_body_bytes; }
   bool is_query_or_push() const { return granted == Access::kQuery || granted == Access::kIngest; }
+  // Frees the call's place among its caller's max_in_flight. Only the first of a call's tickets to do so counts.
+  void end_call() const {
+    if (is_counted && std::exchange(*is_counted, false)) caller->end_call();
+  }
 
   // The request's kCallHeader, or its HTTP/2 stream.
   uint64_t call = 0;
@@ -26,8 +30,8 @@ struct Ticket {
   bool is_paced = false;
   bool is_compressed = false;
   bool takes_gzip = false;
-  // It counts against its caller's max_in_flight.
-  bool is_counted = false;
+  // All copies share this, on the connection's thread. It is null for a call that never counted against max_in_flight.
+  std::shared_ptr<bool> is_counted;
   Caller* caller = &Caller::unnamed();
   std::shared_ptr<const Tracing> tracing;
   // The web site that may read the response.

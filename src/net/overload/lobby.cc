@@ -76,8 +76,12 @@ bool Lobby::close_oldest() {
 
 // Connections that carry many calls are few, and are held back by other means.
 void Lobby::take_first_look(const Waiting& one) {
-  std::array<char, 4096> buffer;
-  const std::string_view start{buffer.data(), sockets_.peek(one.socket, buffer)};
+  // The token comes after the URL, which may be long. Most headers end early, and their bodies need not be copied.
+  constexpr size_t kUsualHeaderBytes = 4096;
+  std::array<char, size_t{64} << 10> buffer;
+  std::string_view start{buffer.data(), sockets_.peek(one.socket, std::span{buffer}.first(kUsualHeaderBytes))};
+  if (start.size() == kUsualHeaderBytes && start.find("\r\n\r\n") == std::string_view::npos)
+    start = {buffer.data(), sockets_.peek(one.socket, buffer)};
   const std::string_view verb = start.substr(0, start.find(' '));
   const std::string_view target = start.substr(start.find(' ') + 1);
   const Standing standing = host_.standing_of(with_token_of(start));

@@ -15,7 +15,7 @@ namespace kestrel::net {
 // An HTTP/1.1 caller that times out connects again. In an overload a loop would do nothing but start and close such
 // connections, and every call on it would time out. Here a caller that gives up costs the loops nothing.
 // Only queries are kept waiting, each rank for as long as the loops have no room for it, and the newest goes first.
-// Those of a named caller that keeps within its share are not, unless TLS hides its token.
+// Those of a caller that keeps within its share are not, unless TLS hides its token.
 class Lobby {
  public:
   // By then a caller has sent its first bytes, which give its rank.

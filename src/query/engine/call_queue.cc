@@ -144,7 +144,7 @@ void CallQueue::review_channels(Lines& lines) {
 // Calls have waited in the sockets, where a connection that carries many does not show it, for as long as the turn
 // took. An overload is not over while callers are shut out.
 void CallQueue::review_lines(Instant now) {
-  const auto is_modest = [](const Lines& lines) { return lines.caller.is_named() && !lines.is_pressing(); };
+  const auto is_modest = [](const Lines& lines) { return !lines.is_pressing(); };
   for (Lines* lines : active_) {
     lines->matching.review(0s, now - lines->last_matching_refusal < kMatchingOverloadLingers, now);
     lines->ordinary.review(last_turn_, lines->channels.has_shut_some(), now);
