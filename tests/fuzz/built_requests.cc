@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <protozero/varint.hpp>
+#include <set>
 
 #include "api/usual_calls.h"
 #include "kestrel/v1/kestrel.pb.h"
@@ -81,7 +82,7 @@ std::string proto_field(const Descriptor& type, Recipe& recipe, int depth) {
   const size_t layers = field.message_type() == &type ? recipe.count() : 1;
   std::string backwards = proto_of(*field.message_type(), recipe, depth + 1);
   std::ranges::reverse(backwards);
-  for (size_t layer = 0; layer < layers && backwards.size() < kWholeBodyBytes / 8 * 7; ++layer) {
+  for (size_t layer = 0; layer == 0 || (layer < layers && backwards.size() < kWholeBodyBytes / 8 * 7); ++layer) {
     const std::string head = head_of(field.number(), backwards.size());
     backwards.append(head.rbegin(), head.rend());
   }
@@ -101,17 +102,16 @@ std::string proto_of(const Descriptor& type, Recipe& recipe, int depth) {
 std::string json_of(const Descriptor& type, Recipe& recipe, int depth) {
   if (type.field_count() == 0 || depth > 5) return "{}";
   const size_t times = recipe.count();
+  recipe.below(4);  // Both encodings read a recipe alike, though JSON has no fields that take turns.
   const FieldDescriptor& field = *type.field(recipe.below(type.field_count()));
+  const size_t layers = field.message_type() == &type ? std::min<size_t>(recipe.count(), 1'000'000) : 1;
   const std::string opening = fmt::format(R"("{}":{})", field.json_name(), field.is_repeated() ? "[" : "");
   const std::string closing = field.is_repeated() ? "]" : "";
   std::string value = field.cpp_type() == FieldDescriptor::CPPTYPE_BOOL     ? "true"
                       : field.cpp_type() == FieldDescriptor::CPPTYPE_STRING ? R"("")"
                                                                             : "1";
   if (field.message_type() != nullptr) value = json_of(*field.message_type(), recipe, depth + 1);
-  if (field.message_type() == &type) {
-    const size_t layers = std::min<size_t>(recipe.count(), 1'000'000);
-    value = repeated("{" + opening, layers) + value + repeated(closing + "}", layers);
-  }
+  if (layers > 1) value = repeated("{" + opening, layers) + value + repeated(closing + "}", layers);
   if (field.is_repeated()) return "{" + opening + repeated(value, times, ",") + closing + "}";
   return "{" + repeated(opening + value, times, ",") + "}";
 }
@@ -141,18 +141,18 @@ bool take(net::Request request, const Descriptor& type) {
       google::protobuf::MessageFactory::generated_factory()->GetPrototype(&type)->New(&arena);
   const google::protobuf::LogSilencer quiet;
   const bool is_accepted = exchange.decode(*message, api::parse_usual_call).has_value();
-  KESTREL_CHECK(arena.SpaceAllocated() + message->SpaceUsedLong() <= 2 * kMostDecodedBytes);
-  KESTREL_CHECK(arena.SpaceAllocated() <= kMostDecodedBytes);
+  KESTREL_CHECK(std::max<size_t>(arena.SpaceAllocated(), message->SpaceUsedLong()) <= kMostDecodedBytes);
   return is_accepted;
 }
 
+const google::protobuf::ServiceDescriptor& service() { return *v1::MatrixRequest::descriptor()->file()->service(0); }
+
 bool build_and_take(std::string_view bytes) {
   Recipe recipe{bytes};
-  const google::protobuf::ServiceDescriptor& service = *v1::MatrixRequest::descriptor()->file()->service(0);
-  const google::protobuf::MethodDescriptor& method = *service.method(recipe.below(service.method_count()));
+  const google::protobuf::MethodDescriptor& method = *service().method(recipe.below(service().method_count()));
   const Descriptor& type = *method.input_type();
   const bool is_json = recipe.below(2) == 1;
-  net::Request request{.target = fmt::format("/{}/{}", service.full_name(), method.name()),
+  net::Request request{.target = fmt::format("/{}/{}", service().full_name(), method.name()),
                        .body = net::deflated(is_json ? json_of(type, recipe, 0) : proto_of(type, recipe, 0))};
   request.headers.add("Content-Type", is_json ? net::kJsonType : net::kProtoType);
   bool is_accepted = false;
@@ -161,7 +161,33 @@ bool build_and_take(std::string_view bytes) {
   return is_accepted;
 }
 
+// `start` is the recipe that leads to a message of this type.
+void add_extremes(const Descriptor& type, const std::string& start, std::set<const Descriptor*>& seen,
+                  std::vector<std::string>& recipes) {
+  constexpr char kMostTimes = 49;
+  if (!seen.insert(&type).second) return;
+  for (char index = 0; index < type.field_count(); ++index) {
+    const FieldDescriptor& field = *type.field(index);
+    const std::string once = start + std::string{0, 0, index};
+    if (field.is_repeated() || field.real_containing_oneof() != nullptr)
+      recipes.push_back(start + std::string{kMostTimes, 0, index});
+    if (field.message_type() == &type) recipes.push_back(once + kMostTimes);
+    if (field.is_packable()) recipes.push_back(once + std::string{1, kMostTimes});
+    if (field.message_type() != nullptr) add_extremes(*field.message_type(), once, seen, recipes);
+  }
+}
+
 }  // namespace
+
+std::vector<std::string> extreme_recipes() {
+  std::vector<std::string> recipes;
+  for (const char encoding : {0, 1}) {
+    std::set<const Descriptor*> seen;
+    for (char method = 0; method < service().method_count(); ++method)
+      add_extremes(*service().method(method)->input_type(), {method, encoding}, seen, recipes);
+  }
+  return recipes;
+}
 
 Parser built_requests() {
   // The samples are a Matrix with one source, in each encoding.

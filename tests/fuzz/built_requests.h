@@ -9,5 +9,7 @@ namespace kestrel::fuzz {
 // The request, which may fill a whole body, is compressed and then taken as a node takes it, on a small stack.
 // That stops the process if the request takes more memory than a node allows for one.
 Parser built_requests();
+// These recipes fill a body with each list or choice of the schema in turn, and nest each type that holds itself.
+std::vector<std::string> extreme_recipes();
 
 }  // namespace kestrel::fuzz

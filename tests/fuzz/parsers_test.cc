@@ -28,17 +28,11 @@ TEST(Parsers, SurviveDamageAndRefuseSomeOfIt) {
   }
 }
 
-TEST(BuiltRequests, NoneOutgrowsItsStackOrItsMemory) {
-  Random random{1};
-  int accepted = 0;
-  constexpr int kRounds = 150;
-  for (int round = 0; round < kRounds; ++round) {
-    std::string recipe(16, '\0');
-    for (char& byte : recipe) byte = static_cast<char>(random());
-    accepted += built_requests().parse(recipe) ? 1 : 0;
-  }
-  EXPECT_GT(accepted, kRounds / 10);
-  EXPECT_LT(accepted, kRounds * 9 / 10);
+TEST(BuiltRequests, NoListOrNestingOutgrowsItsStackOrItsMemory) {
+  const std::vector<std::string> recipes = extreme_recipes();
+  const auto accepted = std::ranges::count_if(recipes, built_requests().parse);
+  EXPECT_GT(accepted, 0);
+  EXPECT_LT(accepted, recipes.size() / 2);
 }
 
 }  // namespace
