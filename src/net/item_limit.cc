@@ -20,6 +20,10 @@ constexpr size_t kMostNesting = 100;
 // These are about what an item and a value of JSON take once they are read.
 constexpr size_t kItemBytes = 100;
 constexpr size_t kJsonValueBytes = 32;
+// A list doubles as it is read, and keeps its earlier copies.
+constexpr size_t kListGrowth = 2;
+// Only numbers of one or two bytes each can reach this in a whole body, which no list of ids has.
+constexpr size_t kMostNumberBytes = size_t{120} << 20;
 
 struct ItemCount {
   size_t items = 0;
@@ -50,7 +54,7 @@ void count_value(const FieldDescriptor* field, WireFormat::WireType sent, std::s
   if (field->is_packable() && (sent == own || sent == WireFormat::WIRETYPE_LENGTH_DELIMITED)) {
     const bool is_wide = field->cpp_type() == FieldDescriptor::CPPTYPE_INT64 ||
                          field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64 || own == WireFormat::WIRETYPE_FIXED64;
-    count.number_bytes += numbers_in(bytes, own) * (is_wide ? 8 : 4);
+    count.number_bytes += numbers_in(bytes, own) * (is_wide ? 8 : 4) * kListGrowth;
   } else if (sent != own || field->is_repeated() || field->real_containing_oneof() != nullptr) {
     // A field of the wrong type is kept as an unknown one, and a choice is made anew each time that it changes.
     ++count.items;
@@ -88,6 +92,8 @@ Result<size_t> weigh_proto(std::string_view body, const google::protobuf::Descri
   CodedInputStream input{reinterpret_cast<const uint8_t*>(body.data()), static_cast<int>(body.size())};
   ItemCount count;
   count_fields(body, input, type, 0, count);
+  if (count.number_bytes > kMostNumberBytes)
+    return error(Code::kInvalidArgument, "the request's lists have too many numbers; split it");
   return bytes_of(count);
 }
 
