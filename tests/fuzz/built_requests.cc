@@ -166,8 +166,9 @@ void add_extremes(const Descriptor& type, const std::string& start, std::set<con
                   std::vector<std::string>& recipes) {
   constexpr char kMostTimes = 49;
   if (!seen.insert(&type).second) return;
-  for (char index = 0; index < type.field_count(); ++index) {
-    const FieldDescriptor& field = *type.field(index);
+  for (int at = 0; at < type.field_count(); ++at) {
+    const FieldDescriptor& field = *type.field(at);
+    const auto index = static_cast<char>(at);
     const std::string once = start + std::string{0, 0, index};
     if (field.is_repeated() || field.real_containing_oneof() != nullptr)
       recipes.push_back(start + std::string{kMostTimes, 0, index});
@@ -183,8 +184,8 @@ std::vector<std::string> extreme_recipes() {
   std::vector<std::string> recipes;
   for (const char encoding : {0, 1}) {
     std::set<const Descriptor*> seen;
-    for (char method = 0; method < service().method_count(); ++method)
-      add_extremes(*service().method(method)->input_type(), {method, encoding}, seen, recipes);
+    for (int method = 0; method < service().method_count(); ++method)
+      add_extremes(*service().method(method)->input_type(), {static_cast<char>(method), encoding}, seen, recipes);
   }
   return recipes;
 }
