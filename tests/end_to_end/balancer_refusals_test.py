@@ -35,11 +35,14 @@ FROZEN_WITH_ITS_CHECKS = "frozen with its checks"
 BEFORE_A_LONG_TRY_ENDS_S = 30
 # Half of what the Python client waits.
 SOON_S = 5
+# These nodes take every query that has this header for a large call.
+ONLY_SMALL = "kestrel-only-small"
 CODES = {
     200: "",
     400: "invalid_argument",
     401: "unauthenticated",
     403: "permission_denied",
+    409: "aborted",
     429: "resource_exhausted",
     500: "internal",
     503: "unavailable",
@@ -58,6 +61,8 @@ class Node(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
+        if ONLY_SMALL in self.headers and not self.server.is_frozen:
+            return self.reply(409)
         status = FROZEN if self.server.is_frozen else self.server.next_step()
         if status == FROZEN_WITH_ITS_CHECKS:
             self.server.is_frozen, status = True, FROZEN
@@ -469,10 +474,18 @@ class Refusals(unittest.TestCase):
         self.metadata = [("authorization", as_admin()["Authorization"])]
 
     def test_haproxy_takes_grpc_calls_past_a_node_that_is_cut_off(self):
-        """Whichever node gets the first try is cut off, and still passes its checks."""
-        self.script, lone_port, called = [grpc.StatusCode.OK], self.port + 8, []
+        """Whichever node gets the first try, or a large query's long one, is cut off, and still passes its checks."""
+        self.script, lone_port, called, short_tries = [grpc.StatusCode.OK], self.port + 8, [], []
+
+        def answer_matrix(_, context):
+            if ONLY_SMALL in dict(context.invocation_metadata()):
+                context.abort(grpc.StatusCode.ABORTED, REASON)
+            return b"answer"
 
         def port_to_call(relay):
+            if short_tries:
+                short_tries.pop()
+                return relay.node_port
             called.append(relay)
             return lone_port if relay is called[0] else relay.node_port
 
@@ -482,7 +495,7 @@ class Refusals(unittest.TestCase):
             called.clear()
 
         self.start_lone_node(lone_port)
-        relays = [self.start_grpc_node(port, Matrix=lambda *_: b"answer") for port in self.nodes]
+        relays = [self.start_grpc_node(port, Matrix=answer_matrix) for port in self.nodes]
         for relay in relays:
             relay.port_to_call = functools.partial(port_to_call, relay)
         with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
@@ -492,8 +505,10 @@ class Refusals(unittest.TestCase):
 
         # A source and a target, 350 times.
         matrix = 350 * (ROUTE_REQUEST[:20] + b"\x12" + ROUTE_REQUEST[1:20])
-        with self.balancer(start_haproxy, "") as urls:
+        # With no limit on its time, there is just one short try even on a busy machine.
+        with self.balancer(start_haproxy, "http-request set-timeout server 80ms") as urls:
             cut_off_the_next()
+            short_tries.append("the first")
             code = self.grpc_call(urls, MATRIX, matrix, SOON_S).code()
         self.assertTrue(called, "no node got the call")
         self.assertIn(code, (grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED))

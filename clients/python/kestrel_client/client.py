@@ -192,11 +192,10 @@ class Client:
         listed = list(calls)
         made = [_query_or_error(call) for call in listed]
         queries = [query for query in made if isinstance(query, Query)]
-        results = iter(self._ask_together(queries) if queries or not listed else ())
-        return [
-            _read_result(next(results), call, query) if isinstance(query, Query) else query
-            for call, query in zip(listed, made)
-        ]
+        results = self._ask_together(queries) if queries or not listed else []
+        sent = [call for call, query in zip(listed, made) if isinstance(query, Query)]
+        answers = iter([_read_result(*each) for each in zip(results, sent, queries, strict=True)])
+        return [next(answers) if isinstance(query, Query) else query for query in made]
 
     def _ask_together(self, queries: list[Query]) -> list[Message]:
         for query in queries:
