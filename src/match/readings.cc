@@ -1,7 +1,9 @@
 #include "match/readings.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <unordered_set>
 
 #include "match/tidy.h"
 #include "match/vec.h"
@@ -114,10 +116,24 @@ double long_step_of(std::span<const Reading> readings) {
 
 }  // namespace
 
+std::vector<uint32_t> distinct_among(std::span<const Fix> fixes) {
+  const bool is_timed = !fixes.empty() && fixes.back().unix_ms > fixes.front().unix_ms;
+  std::vector<uint32_t> distinct;
+  std::unordered_set<uint64_t> places_at_this_time;
+  for (uint32_t at = 0; at < fixes.size(); ++at) {
+    const bool shares_time = at > 0 && fixes[at].unix_ms == fixes[at - 1].unix_ms;
+    if (!shares_time || !is_timed) places_at_this_time = {};
+    if (shares_time) places_at_this_time.insert(std::bit_cast<uint64_t>(fixes[at - 1].place));
+    if (!places_at_this_time.contains(std::bit_cast<uint64_t>(fixes[at].place))) distinct.push_back(at);
+  }
+  return distinct;
+}
+
 Readings::Readings(std::span<const Fix> given) : fixes(as_meant(given)) {
   if (fixes.empty()) return;
   is_timed = fixes.back().unix_ms > fixes.front().unix_ms;
   spread_shared_times(fixes);
+  if (is_timed) std::ranges::transform(fixes, std::back_inserter(stated_ms), &Fix::unix_ms);
   is_timed = is_timed && has_useful_clock(fixes);
   if (!is_timed) guess_all_times(fixes);
   telling = telling_readings(fixes, is_timed);

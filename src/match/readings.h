@@ -23,12 +23,18 @@ struct Reading : Fix {
   uint32_t index = 0;
 };
 
+// Gives the indexes of the fixes that repeat no earlier one's time and place. Where there are no times, a trace can
+// come back to a place, so only a fix that repeats the one before it is left out.
+std::vector<uint32_t> distinct_among(std::span<const Fix> fixes);
+
 struct Readings {
   // The fixes' times must not fall.
   explicit Readings(std::span<const Fix> given);
 
   // All that were given, with times in milliseconds that rise. Fixes that shared a time are spread out up to the next.
   std::vector<Fix> fixes;
+  // Their times before any were guessed. It is empty if they came with none.
+  std::vector<int64_t> stated_ms;
   // Those of them that tell something new. They are some seconds apart, and of a run that repeats one place, only the
   // first is here, with the last if the run is long.
   std::vector<Reading> telling;

@@ -284,18 +284,50 @@ void list_long_repeats(const Readings& trace, Trip& trip) {
   }
 }
 
-}  // namespace
+// These are 250 and 90 km/h.
+double top_m_s_of(const map::Map& map) { return row_of(map.profile()).can_be_pushed() ? 25 : 70; }
 
-map::Path Trip::path_to(size_t mark) const {
-  const Mark& from = marks[mark - 1];
-  const Mark& to = marks[mark];
-  const size_t first = from.segment_index + (from.turns_round ? 1 : 0);
-  const uint16_t start = from.turns_round ? map::Position::kEnd - from.position.offset : from.position.offset;
-  return {std::span{segments}.subspan(first, to.segment_index + 1 - first), start, to.position.offset};
+// Finds the stretch whose length most exceeds what the vehicle can drive in the time that its fixes state. If that
+// excess is more than a fare may err, then either the length or the clock is wrong, and nothing tells which.
+void dispute_impossible_drive(const Readings& trace, double top_m_s, Trip& trip) {
+  double most_m = fair_within_m(trip);
+  double excess_m = 0;
+  std::optional<std::pair<uint32_t, uint32_t>> worst;
+  for (size_t first = 0, at = 1; at < trip.marks.size() && !trace.stated_ms.empty(); ++at) {
+    const Mark &from = trip.marks[at - 1], &to = trip.marks[at];
+    const double seconds = static_cast<double>(trace.stated_ms[to.fix] - trace.stated_ms[from.fix]) / 1000;
+    if (excess_m <= 0) first = at - 1;
+    excess_m = std::max(excess_m, 0.0) + static_cast<double>(to.driven_cm - from.driven_cm) / 100 - top_m_s * seconds;
+    if (excess_m <= most_m) continue;
+    most_m = excess_m;
+    worst = {trip.marks[first].fix, to.fix};
+  }
+  if (!worst) return;
+  trip.confidence = 0;
+  list_as(Mark::Way::kDisputed, worst->first, worst->second, trip);
 }
 
-Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads) {
-  const Readings trace{fixes};
+// The trip was made of the fixes with these indexes. A copy that directly follows its original shares that one's place.
+void mark_as_given(std::span<const Fix> given, std::span<const uint32_t> indexes, Trip& trip) {
+  if (indexes.size() == given.size()) return;
+  std::vector<Mark> marks;
+  for (size_t at = 0; at < trip.marks.size(); ++at) {
+    Mark mark = trip.marks[at];
+    const size_t end = mark.fix + 1 < indexes.size() ? indexes[mark.fix + 1] : given.size();
+    mark.fix = indexes[mark.fix];
+    marks.push_back(mark);
+    // A gap that spans several marks stays one.
+    const bool is_within_gap = at + 1 < trip.marks.size() && trip.marks[at + 1].way == mark.way && mark.spans_marks();
+    if (!is_within_gap) mark.way = Mark::Way::kFollowed;
+    for (++mark.fix; mark.fix < end && given[mark.fix].place == given[mark.fix - 1].place; ++mark.fix) {
+      marks.back().turns_round = false;
+      marks.push_back(mark);
+    }
+  }
+  trip.marks = std::move(marks);
+}
+
+Result<Trip> trip_of(const map::Map& map, const Readings& trace, bool keeps_to_roads) {
   const uint64_t most_detour_cm = keeps_to_roads ? kAnyDetourCm : kLikelyDetourCm;
   TripMatcher matcher{map, trace};
   std::vector<Reading> readings = trace.telling;
@@ -305,7 +337,7 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool ke
     for (Fix& fix : readings) fix.accuracy_m = std::max(fix.accuracy_m, kPoorAccuracyM);
     best = matcher.match(readings);
   }
-  std::vector<bool> misleads(fixes.size());
+  std::vector<bool> misleads(trace.fixes.size());
   for (size_t at = 1; at < trip.marks.size() && !matcher.is_spent(); ++at) {
     if (!jumps_to(trip.marks[at])) continue;
     for (const Reading& fix : matcher.misleading_fixes(readings, trip.marks[at - 1], trip.marks[at], most_detour_cm))
@@ -321,6 +353,31 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool ke
   list_long_repeats(trace, trip);
   weigh_rivals(best.rivals, trip);
   return std::move(trip);
+}
+
+}  // namespace
+
+map::Path Trip::path_to(size_t mark) const {
+  const Mark& from = marks[mark - 1];
+  const Mark& to = marks[mark];
+  const size_t first = from.segment_index + (from.turns_round ? 1 : 0);
+  const uint16_t start = from.turns_round ? map::Position::kEnd - from.position.offset : from.position.offset;
+  return {std::span{segments}.subspan(first, to.segment_index + 1 - first), start, to.position.offset};
+}
+
+Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads,
+                        const map::SnapRule& rule) {
+  if (rule.version < 7) return trip_of(map, Readings{fixes}, keeps_to_roads);
+  const std::vector<uint32_t> indexes = distinct_among(fixes);
+  std::vector<Fix> distinct;
+  distinct.reserve(indexes.size());
+  for (const uint32_t index : indexes) distinct.push_back(fixes[index]);
+  const Readings trace{distinct};
+  return trip_of(map, trace, keeps_to_roads).map([&](Trip trip) {
+    dispute_impossible_drive(trace, top_m_s_of(map), trip);
+    mark_as_given(fixes, indexes, trip);
+    return trip;
+  });
 }
 
 }  // namespace kestrel::match

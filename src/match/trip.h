@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "map/path.h"
+#include "map/placing/snap_rule.h"
 #include "match/fix.h"
 
 namespace kestrel::match {
@@ -22,9 +23,12 @@ struct Mark {
     kNoRoad,
     // The phone gave one place for minutes. The car is taken to have stood, but may have driven off and come back.
     kSamePlace,
-    // Taking other fixes for true is nearly as likely, and gives another length.
+    // Taking other fixes for true is nearly as likely, and gives another length. Or no vehicle drives this fast.
     kDisputed,
   };
+
+  // A gap of these two kinds spans fixes that have their places.
+  bool spans_marks() const { return way == Way::kSamePlace || way == Way::kDisputed; }
 
   uint32_t fix = 0;
   // Into the trip's segments.
@@ -55,7 +59,9 @@ struct Trip {
 
 // The fixes' times must not fall, or must all be 0 if they are not known. Fails with `invalid_argument` if the search
 // grows too large. Where the map lacks the road that was driven, one that `keeps_to_roads` drives round and does not
-// jump.
-Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads = false);
+// jump. From version 7 of the rule, a fix that is sent again changes nothing, and a drive that is too fast for its
+// vehicle has no confidence.
+Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads = false,
+                        const map::SnapRule& rule = map::kSnapRule);
 
 }  // namespace kestrel::match

@@ -1,6 +1,7 @@
 #include "match/trip.h"
 
 #include "match/drawn_drives.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::match {
@@ -142,6 +143,53 @@ TEST_F(Fare, ListsADriveOffTheMapAndBackByTheSameGate) {
   match();
   EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kOffRoad));
   EXPECT_LT(trip_.confidence, 0.3);
+}
+
+TEST_F(Fare, IsPossibleOrHasNoConfidenceIfTwoPhonesShareAnId) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random{seed};
+    const int64_t step_ms = static_cast<int64_t>(random.uniform(2'000, 15'000));
+    const double apart_m = 200.0 * static_cast<double>(5 + random.below(21));
+    const bool lies_at_home = random.chance(0.5);
+    places_.clear();
+    for (int at = 0; at < 20; ++at)
+      places_.insert(places_.end(), {{100 + 150.0 * at, 0}, {lies_at_home ? 900 : 100 + 150.0 * at, apart_m}});
+    std::vector<Fix> fixes;
+    fixes.reserve(places_.size());
+    for (const Metres place : places_)
+      fixes.push_back({1'800'000'000'000 + step_ms * std::ssize(fixes), plane_.to_coordinate(place)});
+    trip_ = value_or_fail(match_trip(map_, fixes));
+    const double m_s = metres() * 1000 / static_cast<double>(step_ms * 39);
+    EXPECT_TRUE(m_s < 72 || (trip_.confidence == 0 && !gaps_of(trip_).empty())) << "seed " << seed << ": " << m_s;
+  }
+}
+
+TEST_F(Fare, LeavesOutTwoNearStraysWithoutTimes) {
+  places_.resize(10);
+  places_.insert(places_.begin() + 7, {{1000, 400}, {800, 600}});
+  match(0);
+  test::expect_known_bug("back-untimed-match-bills-stray", metres() < 1.2 * 1350);
+}
+
+TEST_F(Fare, IsTheSameWhicheverFixesAreSentTwice) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Random random{seed};
+    const int64_t tick_ms = std::array{1, 60'000, 1'000'000'000}[seed % 3];
+    std::vector<Fix> once, repeated;
+    for (Metres place : places_) {
+      place.north += random.chance(0.1) ? 600 : 20 * random.uniform();
+      once.push_back({15'000 * std::ssize(once) / tick_ms * tick_ms, plane_.to_coordinate(place)});
+      repeated.insert(repeated.end(), 1 + random.below(3), once.back());
+    }
+    const Trip first = value_or_fail(match_trip(map_, once)), second = value_or_fail(match_trip(map_, repeated));
+    EXPECT_EQ(second.length_cm(), first.length_cm()) << "seed " << seed;
+    EXPECT_EQ(second.confidence, first.confidence) << "seed " << seed;
+    EXPECT_EQ(second.segments, first.segments) << "seed " << seed;
+    for (size_t at = 1; at < second.marks.size(); ++at) {
+      const Mark &from = second.marks[at - 1], &to = second.marks[at];
+      EXPECT_TRUE(repeated[from.fix].place != repeated[to.fix].place || from.position == to.position) << seed;
+    }
+  }
 }
 
 TEST_F(Fare, LeavesOutSeveralStraysWithTimesOrWithout) {

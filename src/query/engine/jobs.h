@@ -22,6 +22,8 @@ inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call
 inline IsochroneJob job_for(const Staged& staged, const v1::IsochroneRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }
-inline MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) { return {staged.costs, call}; }
+inline MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
 
 }  // namespace kestrel::query

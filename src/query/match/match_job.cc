@@ -49,10 +49,8 @@ void list_gaps(const match::Trip& trip, uint32_t fixes, v1::MatchResponse& respo
   if (trip.lacks_start) add(0, trip.marks.front().fix, 0, "left_out");
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     const match::Mark& from = trip.marks[at - 1];
-    // These two kinds span fixes that have their places.
     const Way way = trip.marks[at].way;
-    const bool spans = way == Way::kSamePlace || way == Way::kDisputed;
-    while (spans && at + 1 < trip.marks.size() && trip.marks[at + 1].way == way) ++at;
+    while (trip.marks[at].spans_marks() && at + 1 < trip.marks.size() && trip.marks[at + 1].way == way) ++at;
     const match::Mark& to = trip.marks[at];
     if (to.way != Way::kFollowed)
       add(from.fix, to.fix, to.driven_cm - from.driven_cm, kGapReasons[static_cast<size_t>(to.way)]);
@@ -77,12 +75,12 @@ void list_positions(const map::Map& map, const match::Trip& trip, int fixes, v1:
 
 }  // namespace
 
-MatchJob::MatchJob(const overlay::Costs& costs, const Request& request)
+MatchJob::MatchJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
     : map_(costs.map().of(profile_in(request))), request_(request) {
   std::vector<match::Fix> fixes;
   fixes.reserve(request.fixes_size());
   for (const v1::Fix& fix : request.fixes()) fixes.push_back(client::fix_of(fix));
-  trip_ = match::match_trip(map_, fixes, request.keep_to_roads());
+  trip_ = match::match_trip(map_, fixes, request.keep_to_roads(), rule);
 }
 
 Result<v1::MatchResponse> MatchJob::reply() const {

@@ -11,7 +11,7 @@ class MatchJob {
   using Request = v1::MatchRequest;
   using Response = v1::MatchResponse;
 
-  MatchJob(const overlay::Costs& costs, const Request& request);
+  MatchJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
 
   static bool solve_here(const overlay::Costs& /*costs*/, overlay::Search& /*search*/) { return true; }
   static net::Task<Result<>> solve(AcrossRegions& /*regions*/) { co_return Result<>{}; }
