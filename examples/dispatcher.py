@@ -3,6 +3,7 @@
 import heapq
 import logging
 import math
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from itertools import chain
@@ -99,7 +100,11 @@ class Dispatcher:
             driver = self.drivers.setdefault(name, Driver(fix))
             driver.fix = fix
             if driver.trip and driver.trip.has_rider:
-                driver.trip.fixes.append({"unix_ms": fix.unix_ms or 0, "lon": fix.lon, "lat": fix.lat})
+                # A trace's times must rise, so any fixes that have turned out to be misdated go.
+                trace = driver.trip.fixes
+                while trace and trace[-1]["unix_ms"] > (fix.unix_ms or 0):
+                    trace.pop()
+                trace.append({"unix_ms": fix.unix_ms or 0, "lon": fix.lon, "lat": fix.lat})
         for step in lambda: self._fleet.update(fixes), self._follow_trips, self._assign, self._start_trips, self._price:
             try:
                 step()
@@ -108,8 +113,10 @@ class Dispatcher:
 
     def _is_news(self, name: str, fix: Point) -> bool:
         """Phones send fixes late, twice or with no place, and one such fix would have a whole trace refused."""
-        last_ms = self.drivers[name].fix.unix_ms if name in self.drivers else 0
-        return abs(fix.lon) <= 180 and abs(fix.lat) <= 90 and (fix.unix_ms or 0) > (last_ms or 0)
+        fix_ms, last_ms = fix.unix_ms or 0, (self.drivers[name].fix.unix_ms or 0) if name in self.drivers else 0
+        # One date in the future must not make every later fix look late.
+        was_misdated = last_ms - fix_ms > 60_000 and (fix_ms + last_ms) / 2 > time.time() * 1000
+        return abs(fix.lon) <= 180 and abs(fix.lat) <= 90 and (fix_ms > last_ms or was_misdated)
 
     def _follow_trips(self) -> None:
         trips = [(driver.fix, driver.trip) for driver in self.drivers.values() if driver.trip]
@@ -145,10 +152,8 @@ class Dispatcher:
         # All times of a batch are under one snapshot, so they can be compared between orders.
         offers: list[tuple[float, str, Order]] = []
         for order, names, times in zip(orders, candidates, self._client.batch(calls)):
-            if isinstance(times, KestrelError):
-                self._refuse(order, times.message)
-            elif ("target", 0) in times.problems:
-                self._refuse(order, times.problems["target", 0])
+            if isinstance(times, KestrelError) or ("target", 0) in times.problems:
+                self._refuse_if_at_fault(order)
             else:
                 offers += [(seconds, name, order) for name, seconds in zip(names, times.durations[:, 0])]
         for seconds, name, order in sorted(offers, key=lambda offer: offer[0]):
@@ -170,7 +175,9 @@ class Dispatcher:
             except KestrelError as failure:
                 if failure.code not in ("not_found", "invalid_argument"):
                     raise
-                self._refuse(order, failure.message)
+                self.waiting.insert(0, order)
+                driver.next_order = None
+                self._refuse_if_at_fault(order)
             else:
                 pickup, dropoff = route.legs
                 driver.trip = Trip(order, route, dropoff.arrival, dropoff.distance)
@@ -193,8 +200,13 @@ class Dispatcher:
             self._unpriced.pop(0)
             log.info("order %d is over: %.0f m, with confidence %.2f", fare.order.id, fare.metres, fare.confidence)
 
-    def _refuse(self, order: Order, reason: str) -> None:
-        if order in self.waiting:
+    def _refuse_if_at_fault(self, order: Order) -> None:
+        """An order that merely finds no driver who can reach it waits for the next round."""
+        try:
+            self._client.route([order.pickup, order.dropoff])
+        except KestrelError as failure:
+            if failure.code not in ("not_found", "invalid_argument"):
+                raise
             self.waiting.remove(order)
-        self.refused.append(order)
-        log.warning("order %d is refused: %s", order.id, reason)
+            self.refused.append(order)
+            log.warning("order %d is refused: %s", order.id, failure.message)

@@ -1,15 +1,28 @@
 #include "client/fleet.h"
 
+#include <numeric>
+
 #include "client/fixes.h"
 #include "client/methods.h"
 #include "map/placing/hints.h"
 
 namespace kestrel::client {
+namespace {
+
+// Of two times that are over a minute apart one may be wrong, so the one that is nearer to now is believed.
+bool is_late(int64_t fix_ms, int64_t newest_ms) {
+  if (fix_ms <= 0 || fix_ms >= newest_ms) return false;
+  return newest_ms - fix_ms <= to_ms(1min) || std::midpoint(fix_ms, newest_ms) <= unix_now_ms();
+}
+
+}  // namespace
 
 Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
   std::vector<std::pair<Driver*, const v1::Point*>> moved;
   for (const auto& [name, fix] : fixes) {
     Driver& driver = drivers_[name];
+    if (is_late(fix.unix_ms(), driver.newest_ms)) continue;
+    driver.newest_ms = fix.unix_ms();
     driver.point = fix;
     clear_hinted_fields(driver.point);
     moved.emplace_back(&driver, &fix);

@@ -15,8 +15,8 @@ class Fleet {
  public:
   explicit Fleet(Client& client, std::string profile = {}) : client_(client), profile_(std::move(profile)) {}
 
-  // Places each driver's newest fix, which needs its `unix_ms`. It waits for the replies. If a call fails, the drivers
-  // still have their new fixes, which are placed as lone points.
+  // Places each driver's newest fix, which needs its `unix_ms`. One that comes after a newer one is ignored. It waits
+  // for the replies. If a call fails, the drivers still have their new fixes, which are placed as lone points.
   Result<> update(const std::map<std::string, v1::Point>& fixes);
   // The driver's newest fix with its hint, as a point of any call.
   std::optional<v1::Point> point_of(const std::string& driver) const;
@@ -27,6 +27,7 @@ class Fleet {
     v1::Point point;
     // The newest whole hint. It outlasts a fix that was off the map or whose call failed.
     std::string hint;
+    int64_t newest_ms = 0;
   };
 
   Client& client_;

@@ -72,6 +72,30 @@ class Dispatcher(ClusterTest):
         desk.run_round({})
         self.assertEqual((desk.fares[0].metres, desk.fares[0].confidence), (planned.legs[-1].distance, 0))
 
+    def test_one_fix_from_the_future_does_not_freeze_its_driver_or_spoil_the_fare(self):
+        desk, fixes, way = self.start(orders=1)
+        desk.run_round({"ana": fixes[0]})
+        desk.rider_got_in("ana")
+        for fix in replace(fixes[1], unix_ms=4e12), *fixes[1:]:
+            desk.run_round({"ana": fix})
+        self.assertEqual(desk.drivers["ana"].fix, fixes[-1])
+        desk.rider_got_out("ana")
+        desk.run_round({})
+        self.assertGreater(desk.fares[0].confidence, 0)
+
+    def test_an_order_is_refused_for_its_own_fault_and_not_for_a_drivers(self):
+        desk, fixes, _ = self.start(orders=1)
+        sound, astray = desk.waiting[0], dispatcher.Order(1, fixes[0], Point(0, 0))
+        desk.run_round({"ana": replace(fixes[0], lon=0, lat=0)})
+        desk.drivers["ana"].next_order = desk.waiting.pop()
+        desk.run_round({})
+        self.assertEqual((desk.waiting, desk.refused), ([sound], []))
+        desk.waiting.append(astray)
+        desk.run_round({"ana": fixes[1], "ben": fixes[1]})
+        self.assertEqual(
+            ([driver.trip.order for driver in desk.drivers.values() if driver.trip], desk.refused), ([sound], [astray])
+        )
+
     def test_more_orders_than_a_batch_may_have_are_worked_off(self):
         desk, fixes, _ = self.start(orders=10_001)
         desk.run_round({"ana": fixes[0]})

@@ -151,6 +151,16 @@ class Place(ClusterTest):
         words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": self.drives[0]})]
         self.assertEqual(json.loads(subprocess.check_output(words))["hint"], hints[0])
 
+    def test_both_fleets_ignore_a_late_fix_but_not_those_after_one_from_the_future(self):
+        drive, future = self.drives[0], {**self.drives[0][0], "unixMs": 4_000_000_000_000}
+        for fixes in [*drive, drive[-2]], [*drive, {**drive[0], "unixMs": START_MS - 10**6}], [future, *drive]:
+            fleet = Fleet(self.client)
+            for at in fixes:
+                fleet.update({"driver": Point(at["lon"], at["lat"], unix_ms=at["unixMs"])})
+            words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": fixes})]
+            of_library = json.loads(subprocess.check_output(words))
+            self.assertEqual([fleet["driver"].lon, of_library["lon"]], [drive[-1]["lon"]] * 2)
+
     def test_a_fleet_keeps_every_field_that_a_hint_does_not_stand_for(self):
         fleet, hint = Fleet(self.client), ""
         for at in self.drives[0]:

@@ -1,5 +1,6 @@
 """Keeps a fleet's hints."""
 
+import time
 from collections.abc import Hashable, Mapping
 from dataclasses import replace
 from typing import Any
@@ -14,6 +15,13 @@ def _without_hinted_fields(fix: Point) -> Point:
     return replace(fix, unix_ms=None, speed=None, accuracy=None, trail=(), previous_hint="")
 
 
+def _is_late(fix_ms: float | None, newest_ms: float | None) -> bool:
+    """Of two times that are over a minute apart one may be wrong, so the one that is nearer to now is believed."""
+    if not fix_ms or not newest_ms or fix_ms >= newest_ms:
+        return False
+    return newest_ms - fix_ms <= 60_000 or (fix_ms + newest_ms) / 2 <= time.time() * 1000
+
+
 class Fleet:
     """Drivers of one profile, so that each fix is placed once and no trail is sent. For one thread at a time."""
 
@@ -23,15 +31,16 @@ class Fleet:
         self._points: dict[Hashable, Point] = {}
         # The newest whole hints. One outlasts a fix that was off the map or whose call failed.
         self._hints: dict[Hashable, str] = {}
+        self._newest_ms: dict[Hashable, float | None] = {}
 
     def update(self, fixes: Mapping[Any, Point]) -> None:
-        """Places each driver's newest fix, which needs its `unix_ms`.
+        """Places each driver's newest fix, which needs its `unix_ms`. One that comes after a newer one is ignored.
 
         If a call fails, the drivers still have their new fixes, which are placed as lone points.
         """
-        for driver, fix in fixes.items():
-            self._points[driver] = _without_hinted_fields(fix)
-        drivers = list(fixes)
+        drivers = [driver for driver, fix in fixes.items() if not _is_late(fix.unix_ms, self._newest_ms.get(driver))]
+        for driver in drivers:
+            self._points[driver], self._newest_ms[driver] = _without_hinted_fields(fixes[driver]), fixes[driver].unix_ms
         for first in range(0, len(drivers), MAX_QUICK_PLACINGS):
             part = drivers[first : first + MAX_QUICK_PLACINGS]
             points = [replace(fixes[driver], previous_hint=self._hints.get(driver, "")) for driver in part]
@@ -47,3 +56,4 @@ class Fleet:
     def forget(self, driver: Hashable) -> None:
         self._points.pop(driver, None)
         self._hints.pop(driver, None)
+        self._newest_ms.pop(driver, None)
