@@ -14,12 +14,14 @@
 namespace kestrel {
 namespace {
 
-// Nothing where there is none.
+// Gives the lowest of its limits, or nothing where there is none. Above memory.high the kernel nearly halts a process.
 std::optional<uint64_t> limit_of(const std::filesystem::path& group) {
-  uint64_t limit = 0;  // The file says "max" then.
-  std::ifstream{group / "memory.max"} >> limit;
-  std::ifstream{group / "memory.limit_in_bytes"} >> limit;
-  return limit == 0 ? std::nullopt : std::optional{limit};
+  std::optional<uint64_t> lowest;
+  for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+    // The file says "max" where there is no limit.
+    if (uint64_t limit = 0; std::ifstream{group / name} >> limit) lowest = std::min(limit, lowest.value_or(limit));
+  }
+  return lowest;
 }
 
 // Each line of the file must start with a name and a number.

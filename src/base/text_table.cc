@@ -50,6 +50,10 @@ bool is_number(std::string_view cell) { return parse_decimal(std::string{trimmed
 
 bool is_no_value(std::string_view cell) {
   constexpr std::array<std::string_view, 7> kNoValue{"", "na", "nan", "null", "none", "nil", "n"};
+  // Other scripts' digits and words simplify to nothing too, and they do mean something.
+  constexpr std::array<std::string_view, 4> kWideBlanks{"\u00a0", "\u2013", "\u2014", "\u2212"};
+  if (std::ranges::any_of(cell, [](unsigned char byte) { return byte >= 0x80; }))
+    return std::ranges::find(kWideBlanks, trimmed(cell)) != kWideBlanks.end();
   return std::ranges::find(kNoValue, simplified(cell)) != kNoValue.end();
 }
 

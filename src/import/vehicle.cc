@@ -45,7 +45,7 @@ Vehicle car(const ProfileRow& row) {
 
 Vehicle taxi(const ProfileRow& row) {
   Vehicle taxi = car(row);
-  taxi.own_words_for_yes = {"official", "opposite_lane"};
+  taxi.own_words_for_yes = {"official"};
   taxi.paths = {{"track"}, {"pedestrian"}, {"path"}, {"cycleway"}, {"busway", kIfSigned, 30, 60}};
   taxi.own_lanes = taxi.contraflow_keys = {"taxi", "psv"};
   taxi.others_lanes = {"bus"};
@@ -139,7 +139,7 @@ const Vehicle& Vehicle::of(Profile profile) {
 
 std::optional<Access> Vehicle::access_named(std::string_view word) const {
   if (is_one_of(word, {"yes", "permissive", "designated", "public"}) || is_one_of(word, keys.modes) ||
-      is_one_of(word, own_words_for_yes)) {
+      is_one_of(word, own_words_for_yes) || (word.starts_with("opposite") && !contraflow_keys.empty())) {
     return Access::kYes;
   }
   if (is_one_of(word, {"destination", "customers", "customer", "delivery", "residents", "visitors", "guests",

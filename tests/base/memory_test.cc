@@ -29,6 +29,8 @@ TEST(UsableMemory, IsTheLeastLimitOfTheGroupAndThoseAboveIt) {
   EXPECT_EQ(usable_in("0::/a/b", {{"a/b/memory.max", "max"}, {"a/memory.max", "5000"}}), 5000);
   EXPECT_EQ(usable_in("0::/a/b:c", {{"a/b:c/memory.max", "4000"}, {"a/memory.max", "5000"}}), 4000);
   EXPECT_EQ(usable_in("0::/", {{"memory.max", "3000"}}), 3000);
+  EXPECT_EQ(usable_in("0::/", {{"memory.max", "3000"}, {"memory.high", "2000"}}), 2000);
+  EXPECT_EQ(usable_in("0::/", {{"memory.max", "3000"}, {"memory.high", "max"}}), 3000);
 }
 
 TEST(UsableMemory, ObeysVersion1) {

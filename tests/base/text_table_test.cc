@@ -130,6 +130,13 @@ TEST(TextTable, TakesNoThousandsMarkForADecimalOne) {
   EXPECT_TRUE(read("a;1.200;8,5").starts_with(R"(t.csv line 1: top_speed "1.200" is unclear)"));
 }
 
+TEST(TextTable, TakesADashButNoForeignDigitOrWordForAMissingNumber) {
+  TextTable table{LineReader::of_text("1,—,０,٠,закрыто"), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}, {{"e"}}}};
+  ASSERT_TRUE(table.next());
+  EXPECT_FALSE(table.optional_number(1).value());
+  for (const size_t column : {2, 3, 4}) EXPECT_FALSE(table.optional_number(column)) << column;
+}
+
 TEST(TextTable, TakesNoRoundedNumberForAnInteger) {
   TextTable table{LineReader::of_text("9007199254740993,12.0,1.23457E+11,N/A"), {{{"a"}}, {{"b"}}, {{"c"}}, {{"d"}}}};
   ASSERT_TRUE(table.next());

@@ -359,6 +359,19 @@ TEST_P(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
   EXPECT_THROW((ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row + ",1", "file")}), Failure);
 }
 
+TEST_P(WeekTest, AVendorsWeekGoesByItsHeaderAndLosesNoRowBeforeItsFirstSoundOne) {
+  const auto source_of = [&](std::string file, int slow_day) {
+    for (int hour = 0; hour < 168; ++hour) file += hour / 24 == slow_day ? ",18" : ",36";
+    return ingest::TypicalSpeeds{town_.map(), LineReader::of_text(file, "file")}.source().marks;
+  };
+  const auto slow_monday = source_of("65,66", 1);
+  EXPECT_NE(source_of("65,66", 0), slow_monday);
+  EXPECT_EQ(source_of("Typical speeds\nfrom,to,Sun 00:00\n65,66", 1), slow_monday);
+  EXPECT_EQ(source_of("from,to,speed_Monday_0000\n65,66", 0), slow_monday);
+  EXPECT_EQ(source_of("to_osm_node,from_osm_node,Sat 00:00\n66,65", 2), slow_monday);
+  EXPECT_THROW(source_of("1.23457E+11,1.23457E+11,12\n65,66", 1), Failure);
+}
+
 TEST_P(WeekTest, AVendorsSharpRushKeepsItsEdges) {
   std::string row = "65,66";
   for (int hour = 0; hour < 168; ++hour) row += hour % 24 / 2 == 4 ? ",7.2" : ",36";

@@ -58,6 +58,8 @@ TEST(Profiles, EachHasItsOwnRoads) {
                                          {"highway=trunk,motorroad=yes", "ctm."},
                                          {"bicycle=no", "ctm."},
                                          {"bicycle=use_sidepath", "ctm."},
+                                         {"bicycle=opposite", "ctmb"},
+                                         {"psv=opposite", "ctmb"},
                                          {"motorcar=no", "..mb"},
                                          {"motor_vehicle=no", "...b"},
                                          {"vehicle=no", "...w"},

@@ -24,15 +24,28 @@ bool parse(std::string_view cell, auto& number) {
   return problem == std::errc{} && end == cell.end();
 }
 
-// Nothing for a blank line or a header.
-Result<std::optional<Row>> parse_row(std::string_view line, bool may_be_header) {
-  if (line.find_first_not_of(" \t,;") == std::string_view::npos) return std::nullopt;
-  const std::vector<std::string_view> cells = split(line, line[std::min(line.find_first_of(",;\t"), line.size() - 1)]);
+// What a header says of the rows below it.
+struct Layout {
+  bool has_to_first = false;
+  // This counts from Sunday.
+  size_t first_day = 0;
+};
+
+Layout layout_of(std::span<const std::string_view> header) {
+  constexpr std::array<std::string_view, 7> kDays{"sun", "mon", "tue", "wed", "thu", "fri", "sat"};
+  if (header.size() < 3) return {};
+  const std::string first_speed = simplified(header[2]);
+  const auto* const day =
+      std::ranges::find_if(kDays, [&](auto name) { return first_speed.find(name) != std::string::npos; });
+  return {.has_to_first = simplified(header[0]).starts_with("to") && simplified(header[1]).starts_with("from"),
+          .first_day = static_cast<size_t>(day - kDays.begin()) % kDays.size()};
+}
+
+Result<Row> parse_row(std::span<const std::string_view> cells, const Layout& layout) {
   Row row;
-  const bool has_node = parse(cells[0], row.from);
-  if (!has_node && may_be_header) return std::nullopt;
-  if (!has_node || cells.size() < 2 || !parse(cells[1], row.to))
+  if (cells.size() < 2 || !parse(cells[0], row.from) || !parse(cells[1], row.to))
     return error(Code::kInvalidArgument, "a row must start with two OSM nodes");
+  if (layout.has_to_first) std::swap(row.from, row.to);
   const size_t count = cells.size() - 2;
   constexpr std::array<size_t, 4> kCounts{168, 336, 672, 2016};
   if (std::ranges::count(kCounts, count) == 0)
@@ -45,15 +58,25 @@ Result<std::optional<Row>> parse_row(std::string_view line, bool may_be_header) 
       return error(Code::kInvalidArgument, "column {} is no speed from 0 to {} km/h", cell + 1, kMostKmh);
     row.hours_per_km[step / steps_in_slot] += 1 / (std::max(kmh, 1.F) * static_cast<float>(steps_in_slot));
   }
+  std::ranges::rotate(row.hours_per_km, row.hours_per_km.end() - layout.first_day * history::kSlotsInDay);
   return row;
 }
 
 std::vector<Row> read_rows(LineReader lines) {
   std::vector<Row> rows;
+  Layout layout;
   while (const std::optional<std::string_view> line = lines.next()) {
-    const Result<std::optional<Row>> row = parse_row(*line, rows.empty());
+    if (line->find_first_not_of(" \t,;") == std::string_view::npos) continue;
+    const std::vector<std::string_view> cells =
+        split(*line, (*line)[std::min(line->find_first_of(",;\t"), line->size() - 1)]);
+    // A title or a header starts with a word. A node that a spreadsheet has spoilt still starts with a number.
+    if (double number = 0; rows.empty() && !parse(cells[0], number)) {
+      layout = layout_of(cells);
+      continue;
+    }
+    const Result<Row> row = parse_row(cells, layout);
     if (!row) fail(row.error().code, "{} line {}: {}", lines.name(), lines.line_number(), row.error().message);
-    if (const std::optional<Row>& parsed = *row) rows.push_back(*parsed);
+    rows.push_back(*row);
   }
   return rows;
 }

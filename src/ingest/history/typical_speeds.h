@@ -1,5 +1,5 @@
 // A vendor's typical week: rows of from_osm_node, to_osm_node, and then a speed in km/h for each 5, 15, 30 or 60
-// minutes from Sunday 00:00 on, in local time.
+// minutes from Sunday 00:00 on, in local time. A header may name the other node first, or another first day.
 #pragma once
 
 #include <map>

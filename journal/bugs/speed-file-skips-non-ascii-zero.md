@@ -1,0 +1,13 @@
+# A speed in other digits is taken for none
+
+Status: fixed. Found by a tester (a model).
+
+**Seen.** A row whose speed was `０` or `٠` was skipped as having no speed, so its closure was not made.
+
+**Cause.** A cell with no ASCII letter or digit counted as empty.
+
+**Fix.** Beyond ASCII, only a dash or a no-break space does. Any other such cell is a malformed number, which fails a speed file.
+
+**Test.** `TextTable.TakesADashButNoForeignDigitOrWordForAMissingNumber`.
+
+**Cost and wrong turns.** A probe whose speed is a word for unknown in another script is now refused with its line, as one with an unknown English word was.
