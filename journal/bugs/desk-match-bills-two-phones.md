@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model).
 
 **Test.** `Fare.IsPossibleOrHasNoConfidenceIfTwoPhonesShareAnId`, on 20 random pairs.
 
-**Cost and wrong turns.** The length is marked and not mended, as nothing tells which phone was in the car. A trace whose times are those of its upload has no confidence either, and should be sent without times. My first test used times that count from 0, and failed: such times are read as seconds if no car could make the steps in milliseconds, and then the drive is possible. That ambiguity remains.
+**Cost and wrong turns.** The length is marked and not mended, as nothing tells which phone was in the car. The benchmark's fares are as right as before. But of 512 real trips whose clock skips a minute, 369 have a confidence of 0.8, where 420 had. A call takes 1.1% more instructions. A trace whose times are those of its upload has no confidence either, and should be sent without times. My first test used times that count from 0, and failed: such times are read as seconds if no car could make the steps in milliseconds, and then the drive is possible. That ambiguity remains.

@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model).
 
 **Fix.** For a vehicle that can have a contraflow, any value that starts with `opposite` gives access.
 
-**Test.** Two rows of `Profiles`.
+**Test.** `Profiles.AContraflowTagLeavesAStreetOpenToThroughTraffic`. My first test passed without the fix, as a private street can still be driven from its own end.
 
 **Cost and wrong turns.** The map must be built again.

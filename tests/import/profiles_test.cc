@@ -4,6 +4,7 @@
 
 #include "closures/nearest_open.h"
 #include "import/drawn_osm.h"
+#include "import/vehicle.h"
 #include "map/hours/timed_rules.h"
 #include "map/placing/snap.h"
 #include "support/maps.h"
@@ -58,8 +59,6 @@ TEST(Profiles, EachHasItsOwnRoads) {
                                          {"highway=trunk,motorroad=yes", "ctm."},
                                          {"bicycle=no", "ctm."},
                                          {"bicycle=use_sidepath", "ctm."},
-                                         {"bicycle=opposite", "ctmb"},
-                                         {"psv=opposite", "ctmb"},
                                          {"motorcar=no", "..mb"},
                                          {"motor_vehicle=no", "...b"},
                                          {"vehicle=no", "...w"},
@@ -81,6 +80,14 @@ TEST(Profiles, EachHasItsOwnRoads) {
                                          {"route=ferry,foot=yes,motorcar=yes,motorcycle=no", "ct.b"},
                                          {"route=ferry,foot=yes", "...b"}}) {
     EXPECT_EQ(users_of(one_way_with(tags), "AB"), users) << tags;
+  }
+}
+
+TEST(Profiles, AContraflowTagLeavesAStreetOpenToThroughTraffic) {
+  for (const auto& [profile, tags] :
+       {std::pair{kTaxi, "oneway=yes,psv=opposite"}, {kBicycle, "oneway=yes,bicycle=opposite"}}) {
+    EXPECT_EQ(Vehicle::of(profile).access_named("opposite"), Access::kYes);
+    EXPECT_TRUE(one_way_with(tags).import({}, {profile}).allow("ABC")) << tags;
   }
 }
 
