@@ -16,8 +16,6 @@
 namespace kestrel::traffic {
 namespace {
 
-// Without live traffic, evidence lasts so many times as long: a road's pace for about a day.
-constexpr float kSlowAverageFactor = 1000;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
 bool knows_of_cars(const Estimate& estimate) {
@@ -57,9 +55,9 @@ class RegionTraffic::Parts {
                    estimate.speeds.size(), estimate.evidence.size(), segments_.size());
     }
     now_ = made;
-    flow_.restore(estimate);
     places_.pass_time(made.stamp);
     places_.restore(estimate.places);
+    flow_.restore(estimate, places_);
     heard_.restore(estimate.heard);
     lessons_.restore(estimate.lessons, made.unix_ms);
     if (!knows_of_cars(estimate)) return {};
@@ -265,7 +263,7 @@ class RegionTraffic::Parts {
   }
 
   void fade_flow(int64_t elapsed_ms) {
-    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000 / (is_live() ? 1 : kSlowAverageFactor));
+    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
   }
 
   // Evidence only ever gets older, though a backlog's present may lie a little before the last.
@@ -274,7 +272,7 @@ class RegionTraffic::Parts {
     const int64_t elapsed_ms = std::clamp<int64_t>(to_ms(now.stamp - last.stamp), 0, kLongestRoundMs);
     places_.pass_time(now.stamp);
     lessons_.pass_time(now.unix_ms);
-    fade_flow(elapsed_ms);
+    fade_flow(std::max<int64_t>(to_ms(now.stamp - last.stamp), 0));
     if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
   }

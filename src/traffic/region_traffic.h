@@ -29,7 +29,7 @@ namespace kestrel::traffic {
 
 // A batch that was received later than that after the present has been stamped by a wrong clock, below feature level 3.
 constexpr Duration kMostLead = 1min;
-// Evidence that has aged by this much has nothing left to lose.
+// A jam that has aged by this much has nothing left to lose.
 constexpr int64_t kLongestRoundMs = 600'000;
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.

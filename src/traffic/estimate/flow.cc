@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/hot_path.h"
 #include "map/road_squares.h"
@@ -32,14 +33,22 @@ constexpr float kRoundingS = 0.6F;
 constexpr float kWaitsPerPace = Road::kWaitMemoryS / Road::kPaceMemoryS;
 // A lone queue counts for at most so long.
 constexpr float kLongestQueueS = 180;
-// When a feed comes back, the time that it was away is made up for by halves, up to this much.
-constexpr float kLongestPauseS = 240;
-constexpr float kDeadAfterS = 600;
+// When a feed comes back, the last so many seconds that it was away are made up for by halves, and the rest at once.
+constexpr float kLongestEasedS = 240;
+// Without live traffic, evidence lasts so many times as long: a road's pace for about a day.
+constexpr float kSlowAverageFactor = 1000;
+// The docs call a slower road jammed.
+constexpr float kQueuePace = 3;
+// A road that is under so many times slower than usual has no trace of a queue.
+constexpr float kTraceRatio = 1.3F;
+// A road's queue is dated in ticks of this length.
+constexpr float kQueueTickS = 70;
 // A vendor that takes over from a feed that has been away for so long inherits nothing from it, not even its waits.
 constexpr int64_t kLongStillS = 480;
 constexpr float kForeverS = 1e5;
 // Nor does a late feed's older passage count there, as it would be given the vendor's age.
 constexpr auto kOldS = static_cast<float>(to_ms(Places::kOldAfter)) / 1000;
+static_assert((Road::kQueueTicks + 1) * kQueueTickS < to_ms(timers::kOldestUnmarked) / 1000);
 // An older one may be a repeat whose driver is forgotten.
 constexpr auto kOldestS = static_cast<float>(KnownDriver::kRememberedMs) / 1000;
 
@@ -57,6 +66,7 @@ std::vector<Square> squares_touched_by(const Zones::Zone& zone, const map::Map& 
 Flow::Flow(const map::Map& map, RegionId region, Threads& threads)
     : map_(map),
       threads_(threads),
+      is_live_(has_live_traffic(map.profile())),
       segments_(map.region(region).segments),
       roads_(segments_.size()),
       zones_(map, region) {
@@ -75,6 +85,42 @@ Road& Flow::add_road(uint32_t index) {
   const float zone_pace = expected_.is_vendors(index) ? 1 : zones_.of(index).pace[road.group];
   road.expected_1024ths = Road::in_1024ths(presumed_pace(zone_pace, usual(index).pace, !expected_.roads.empty()));
   return road;
+}
+
+float Flow::memory_s(float real_s) const { return is_live_ ? real_s : real_s / kSlowAverageFactor; }
+
+// A queue's date runs on while the feed is away, unlike the fading.
+void Flow::pass_time(float elapsed_s) {
+  unfaded_s_ += memory_s(elapsed_s);
+  const float ticks = std::floor((since_tick_s_ += elapsed_s) / kQueueTickS);
+  since_tick_s_ -= ticks * kQueueTickS;
+  if (ticks == 0) return;
+  std::erase_if(queued_, [&](uint32_t index) {
+    Road& road = roads_.edit(index);
+    road.queue_ticks = static_cast<uint8_t>(std::max(static_cast<float>(road.queue_ticks) - ticks, 0.F));
+    if (road.queue_ticks != 0) return false;
+    // What later cars have outweighed can stay.
+    if (road.pace.sum > kTraceRatio * usual(index).pace * road.pace.weight) road.pace = {};
+    road.claims = {};
+    return true;
+  });
+}
+
+void Flow::note_queue(uint32_t index, float ticks, Road& road) {
+  if (road.queue_ticks == 0) queued_.push_back(index);
+  road.queue_ticks = std::max<uint8_t>(road.queue_ticks, std::clamp<float>(ticks, 1, Road::kQueueTicks));
+}
+
+std::vector<LastingPace> Flow::lasting() const {
+  std::vector<LastingPace> all = zones_.lasting();
+  std::map<Zones::PatchPlace, uint8_t> least_ticks;
+  for (const uint32_t index : queued_) {
+    uint8_t& least = least_ticks.try_emplace(zones_.patch_of(index), Road::kQueueTicks).first->second;
+    least = std::min<uint8_t>(least, roads_[index].queue_ticks);
+  }
+  for (const auto& [at, ticks] : least_ticks)
+    all.push_back({at.first, at.second, LastingPace::kOldestQueue, static_cast<float>(ticks), 1});
+  return all;
 }
 
 KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
@@ -103,7 +149,7 @@ void Flow::add(const Passage& passage, Road& road) {
   const bool is_rolling = passage.stood_s < passage.moving_s / 2;
   float claim = (is_rolling ? passage.moving_s : whole_s - passage.turn_s) / free_flow_s;
   if (met_red || (!is_rolling && claim > kMostStopAndGoPace)) claim = 0;
-  const float recency = faded(passage.age_s / Road::kPaceMemoryS);
+  const float recency = faded(memory_s(passage.age_s) / Road::kPaceMemoryS);
   road.claims[0] = static_cast<uint8_t>(std::clamp(claim, 0.F, kSlowestPace) * recency * kClaimsPerPace);
 
   // Two slow drivers in a row bear each other out.
@@ -125,6 +171,13 @@ void Flow::add(const Passage& passage, Road& road) {
   slowest += std::max(slowest - expected, 0.F) * (spread - 1);
   const float pace = met_red ? road.expected_pace() : std::clamp(own_pace, std::min(kFastestPace, slowest), slowest);
   if (!met_red) road.pace.add(pace, trust * share * recency / spread);
+  // At lights, one driver's crawl is a wait.
+  const bool has_queued = own_pace > kQueuePace || (passage.was_held_up && own_pace > kTraceRatio);
+  if (is_live_ && has_queued && (!road.signal || borne_out > kTraceRatio)) {
+    const uint32_t index = segments_.index_of(passage.segment);
+    if (road.queue_ticks == 0 && borne_out > 0) zones_.forget_lone_queues(index, road.group);
+    return note_queue(index, Road::kQueueTicks - std::floor(passage.age_s / kQueueTickS), road);
+  }
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
   if (!is_back) add_wait(passage, whole_s - pace * free_flow_s, trust, road);
 }
@@ -134,12 +187,12 @@ void Flow::add_lone_queue(const Passage& passage, float free_flow_s, const Road&
   const float lost_s = passage.moving_s + passage.stood_s - passage.turn_s - road.expected_pace() * free_flow_s;
   if (lost_s <= (passage.was_held_up ? 0 : kLongestGiveWayS) || road.driver_weights[1] != 0 || road.jammed != 0) return;
   zones_.of(segments_.index_of(passage.segment)).queued_s[road.group] +=
-      std::min(lost_s, kLongestQueueS) * passage.trust * faded(passage.age_s / Road::kWaitMemoryS);
+      std::min(lost_s, kLongestQueueS) * passage.trust * faded(memory_s(passage.age_s) / Road::kWaitMemoryS);
 }
 
-void Flow::add_wait(const Passage& passage, float wait_s, float trust, Road& road) {
+void Flow::add_wait(const Passage& passage, float wait_s, float trust, Road& road) const {
   if (passage.was_held_up || wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
-  const float weight = trust * faded(passage.age_s / Road::kWaitMemoryS);
+  const float weight = trust * faded(memory_s(passage.age_s) / Road::kWaitMemoryS);
   road.wait_s.sum += (wait_s - passage.turn_s) * weight;
   road.wait_s.weight += passage.left ? weight : 0;
 }
@@ -151,7 +204,7 @@ void Flow::serialize(Serializer& serializer, const Whereabouts& present) {
       if (driver != 0 && !std::ranges::binary_search(present, std::pair{segments_[index], driver})) driver = kNameless;
     }
   });
-  serializer(zones_, unfaded_s_);
+  serializer(zones_, unfaded_s_, since_tick_s_, queued_);
 }
 
 void Flow::bring_to_front(Road& road, DriverTag driver) {
@@ -169,8 +222,19 @@ float Flow::admit(Road& road, float weight) {
   return admitted;
 }
 
-void Flow::restore(const Estimate& estimate) {
+float Flow::standing_s(const Zones::Zone& zone, const Places& places) const {
+  float lag_s = kForeverS;
+  for (const Square square : zone.squares) lag_s = std::min(lag_s, static_cast<float>(places.lag_s(square)));
+  return is_live_ && lag_s > kOldS && expected_.roads.empty() ? lag_s : 0;
+}
+
+void Flow::restore(const Estimate& estimate, const Places& places) {
   zones_.restore(estimate.lasting);
+  for (Zones::Zone& zone : zones_.all()) zone.unfaded_s = standing_s(zone, places);
+  std::map<Zones::PatchPlace, float> queue_ticks;
+  for (const LastingPace& one : estimate.lasting) {
+    if (one.group == LastingPace::kOldestQueue) queue_ticks[{one.row, one.column}] = one.pace;
+  }
   const auto for_known = [&](auto take) {
     for (size_t index = 0; index < segments_.size(); ++index) {
       if (estimate.evidence[index] == 0 && (estimate.waits.empty() || estimate.waits[index].seconds == 0)) continue;
@@ -181,7 +245,11 @@ void Flow::restore(const Estimate& estimate) {
   };
   // With no waits, the speeds include those at lights. What the zone's pace leaves over is then taken for the wait.
   const bool has_waits = !estimate.waits.empty();
-  for_known([&](Road& road, size_t, float time_s, float weight) {
+  for_known([&](Road& road, size_t index, float time_s, float weight) {
+    // A slow road is dated by its patch's oldest queue, less the part of a tick that may have passed.
+    const auto queue = queue_ticks.find(zones_.patch_of(index));
+    if (queue != queue_ticks.end() && time_s > kTraceRatio * usual(index).pace * road.free_flow_s())
+      note_queue(index, queue->second - 1, road);
     if (has_waits || !road.signal)
       road.pace.add(std::clamp(time_s / road.free_flow_s(), kFastestPace, kSlowestPace), weight);
   });
@@ -202,8 +270,8 @@ void Flow::restore(const Estimate& estimate) {
 }
 
 Estimate Flow::estimate(const Places& places) {
-  return estimate_zones([&, elapsed_s = std::exchange(unfaded_s_, 0)](Zones::Zone& zone) {
-    zone.unfaded_s = std::min(zone.unfaded_s + elapsed_s, kLongestPauseS);
+  Estimate estimate = estimate_zones([&, elapsed_s = std::exchange(unfaded_s_, 0)](Zones::Zone& zone) {
+    zone.unfaded_s += elapsed_s;
     const bool is_fed = std::ranges::any_of(zone.squares, [&](Square square) { return places.is_fed(square); });
     zone.unfed_s = is_fed ? 0 : zone.unfed_s + elapsed_s;
     if (!expected_.vendor_squares.empty() && zone.touched_squares.empty())
@@ -219,11 +287,13 @@ Estimate Flow::estimate(const Places& places) {
       const auto is_dead = [&](Square square) { return places.was_still(square, kLongStillS); };
       return !is_fed || std::ranges::any_of(zone.squares, is_dead) ? kForeverS : elapsed_s;
     }
-    if (!is_fed) return zone.unfed_s > kDeadAfterS && !expected_.roads.empty() ? elapsed_s : 0.F;
-    const float seconds = std::min((zone.unfaded_s + elapsed_s) / 2, zone.unfaded_s);
-    zone.unfaded_s -= seconds;
-    return seconds;
+    if (!is_fed) return zone.unfed_s > kOldS && standing_s(zone, places) == 0 ? std::exchange(zone.unfaded_s, 0) : 0.F;
+    const float put_off_s = std::min(zone.unfaded_s - elapsed_s, kLongestEasedS) / 2;
+    return std::exchange(zone.unfaded_s, put_off_s) - put_off_s;
   });
+  // A pass goes by the zones' paces from the one before, which after a long pause are as old as that.
+  const auto has_leapt = [](const Zones::Zone& zone) { return zone.faded_s > kLongestEasedS; };
+  return std::ranges::any_of(zones_.all(), has_leapt) ? estimate_zones([](Zones::Zone&) { return 0.F; }) : estimate;
 }
 
 // One pass over the roads, with the zones' paces from the estimate before.

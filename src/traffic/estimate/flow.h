@@ -21,7 +21,10 @@ class Threads;
 // A segment's time is its moving time, which changes by the minute, plus the wait at its end, which varies so much from
 // car to car that it is averaged for far longer. The wait is net of what the router charges for the turn, and is the
 // segment's own, as lights differ too much to stand in for each other. Only queues that one driver alone saw are
-// shared. Borrows the map and the threads.
+// shared.
+//
+// A queue may be learned here too. It is dated, stays on its own road, and is gone before its
+// newest fix is ten minutes old. Borrows the map and the threads.
 class Flow {
  public:
   static constexpr uint8_t kMostEvidence = Road::kMostEvidence;
@@ -32,21 +35,21 @@ class Flow {
   const Expected& expected() const { return expected_; }
   // Takes passages on any segments, and keeps the region's.
   void add(const std::vector<Passage>& passages);
-  void pass_time(float elapsed_s) { unfaded_s_ += elapsed_s; }
+  void pass_time(float elapsed_s);
 
   // Takes what an estimate knows of the zones, and of the segments whose evidence is at most kMostEvidence. Call it
   // first.
-  void restore(const Estimate& estimate);
+  void restore(const Estimate& estimate, const Places& places);
   // Drops the recent evidence on a jammed segment. It is counted from the region's first.
   void forget(uint32_t index) {
     road_at(index).pace = {};
     road_at(index).jammed = 2;
   }
 
-  // Evidence does not fade where the feed is away, so the last speeds stand there. If more than free flow is expected,
-  // they give way to that after ten minutes. In a place that is left to a vendor, they have gone by then.
+  // Evidence fades by all the time that has passed. Where the feed is away, that is put off until the feed is back or an
+  // unmarked answer may no longer have the last speeds. In a place that is left to a vendor, they have gone by then.
   Estimate estimate(const Places& places);
-  std::vector<LastingPace> lasting() const { return zones_.lasting(); }
+  std::vector<LastingPace> lasting() const;
 
   // A road is saved with the tags of only those drivers who are still on it. They are in order.
   void serialize(Serializer& serializer, const Whereabouts& present);
@@ -59,13 +62,20 @@ class Flow {
   Road& add_road(uint32_t index);
   void add(const Passage& passage, Road& road);
   void add_lone_queue(const Passage& passage, float free_flow_s, const Road& road);
-  static void add_wait(const Passage& passage, float wait_s, float trust, Road& road);
+  void add_wait(const Passage& passage, float wait_s, float trust, Road& road) const;
+  void note_queue(uint32_t index, float ticks, Road& road);
+  // A zone's last speeds stand while its answers are marked for a lost feed, unless there is a week to fall back on.
+  // Returns how old they then are, and else 0.
+  float standing_s(const Zones::Zone& zone, const Places& places) const;
+  // Turns a real time into the time by which this profile's evidence fades in it.
+  float memory_s(float real_s) const;
   static void bring_to_front(Road& road, DriverTag driver);
   static float admit(Road& road, float weight);
   Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
 
   map::Map map_;
   Threads& threads_;
+  const bool is_live_;
   IdRange<SegmentId> segments_;
   std::vector<map::Speed> free_flow_;
   // It follows from the map, and is made once an estimate needs it.
@@ -75,6 +85,9 @@ class Flow {
   Zones zones_;
   // Evidence fades when an estimate is made.
   float unfaded_s_ = 0;
+  // These are the roads that have `queue_ticks`, and the time since those were last counted down.
+  std::vector<uint32_t> queued_;
+  float since_tick_s_ = 0;
 };
 
 }  // namespace kestrel::traffic

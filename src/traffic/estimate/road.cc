@@ -280,7 +280,7 @@ class RoadPass {
 #pragma GCC unroll 4
     for (size_t lane = 0; lane < kRoadLanes && lane < count; ++lane) {
       Road& road = roads[first + lane];
-      sums[road.group] += samples[lane];
+      sums[road.group] += road.queue_ticks == 0 ? samples[lane] : samples[lane] * Floats{1, 1, 0, 0};
       part(tallies[lane], road.pace, road.wait_s);
     }
     return {length_m, mean_pace, mean_pace * free_flow_s, mean_wait_s, pace.weight};

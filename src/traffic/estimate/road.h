@@ -31,6 +31,7 @@ struct alignas(32) Road {
   // A stop or a crawl is a lone queue if under this many cars have lately driven through.
   static constexpr float kFewCars = 1;
   static constexpr float kShortestM = 0.1F;
+  static constexpr uint8_t kQueueTicks = 7;
 
   // Makes a road that has no evidence yet.
   static Road of(const map::Segment& segment) {
@@ -61,6 +62,8 @@ struct alignas(32) Road {
   bool signal : 1 = false;
   // Counts down with each estimate.
   uint8_t jammed : 2 = 0;
+  // This counts down from the latest queue that the pace includes. Meanwhile the road says nothing of its neighbours.
+  uint8_t queue_ticks : 3 = 0;
 };
 static_assert(sizeof(Road) == 32);
 

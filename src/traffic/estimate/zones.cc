@@ -80,6 +80,8 @@ Coordinate middle_of(const map::Map& map, const map::Cell& cell) {
   return plane.to_coordinate(mean);
 }
 
+Zones::PatchPlace patch_around(Coordinate place) { return {place.y >> kPatchBits, place.x >> kPatchBits}; }
+
 void add_scaled(const Zones::Evidence& more, float scale, Zones::Evidence& total) {
   for (size_t group = 0; group < kRoadGroups; ++group) {
     total[group] = {total[group].sum + more[group].sum * scale, total[group].weight + more[group].weight * scale};
@@ -106,12 +108,16 @@ Zones::Zones(const map::Map& map, RegionId region) {
       continue;
     }
     const Coordinate middle = middle_of(map, cell);
-    const auto [at, is_new] = patch_at_.try_emplace({middle.y >> kPatchBits, middle.x >> kPatchBits}, patches_.size());
+    const auto [at, is_new] = patch_at_.try_emplace(patch_around(middle), patches_.size());
     if (is_new) patches_.push_back({middle});
     zones_.push_back({all.index_of(segments.first), all.index_of(segments.last), at->second, squares_of(map, cell)});
   }
   list_starts(all.size());
   link_patches();
+}
+
+Zones::PatchPlace Zones::patch_of(uint32_t segment) const {
+  return patch_around(patches_[zones_[number_of(segment)].patch].centre);
 }
 
 void Zones::list_starts(uint32_t segments) {

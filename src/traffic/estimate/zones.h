@@ -60,6 +60,8 @@ class Zones {
  public:
   using Paces = std::array<float, kRoadGroups>;
   using Evidence = std::array<Tally, kRoadGroups>;
+  // This is a patch's row and column, which are the same on any map.
+  using PatchPlace = std::pair<int32_t, int32_t>;
 
   struct Zone {
     // Counted from the region's first segment.
@@ -92,12 +94,17 @@ class Zones {
   std::span<Zone> all() { return zones_; }
   // The segment is counted from the region's first.
   Zone& of(uint32_t segment) { return zones_[number_of(segment)]; }
+  PatchPlace patch_of(uint32_t segment) const;
   void load_ahead(uint32_t segment) const { prefetch(&zones_[number_of(segment)].pace); }
 
   // Sets every zone's pace and wait from the evidence, and clears the evidence. That has a memory of `memory_s`.
   void settle(float memory_s);
 
   void forget();
+  // A second driver has seen a queue on that segment, so what the first one lost there was no lone queue.
+  void forget_lone_queues(uint32_t segment, uint8_t group) {
+    of(segment).queued_s[group] = patches_[of(segment).patch].queueing[group].sum = 0;
+  }
 
   std::vector<LastingPace> lasting() const;
   // Passes over those of patches that the region does not have.
@@ -147,8 +154,7 @@ class Zones {
   std::vector<Zone> zones_;
   std::vector<Starts> starts_;
   std::vector<Patch> patches_;
-  // The key is the patch's row and column.
-  std::map<std::pair<int32_t, int32_t>, uint32_t> patch_at_;
+  std::map<PatchPlace, uint32_t> patch_at_;
 };
 
 }  // namespace kestrel::traffic
