@@ -22,7 +22,9 @@ struct Trust {
 class Credit {
  public:
   // Takes the next fix, and the straight line and the time to it from the one before, which are 0 if there is none.
-  void weigh(const Fix& fix, Vec step, float elapsed_s, float error_m);
+  // GPS error lengthens steps on the whole, so it excuses no speed that is too high for them. But a wrong speed makes
+  // the error seem large. So against such speeds it counts as at most `most_error_m`.
+  void weigh(const Fix& fix, Vec step, float elapsed_s, float error_m, float most_error_m);
 
   void forget_way() { way_east_ = way_north_ = 0; }
 
@@ -70,7 +72,8 @@ class Credit {
 
   // Adds a step to the way, and returns how far it led along that. Mere GPS error leads nowhere.
   float extend_way(Vec step, float elapsed_s, float error_m);
-  float speed_miss_m(float to_m_s, float onward_m, float step_m, float elapsed_s, float error_m) const;
+  float speed_miss_m(float to_m_s, float onward_m, float step_m, float elapsed_s, float error_m,
+                     float most_error_m) const;
 
   // All is small, as a region keeps one for each of its drivers.
   int16_t way_east_ = 0;
@@ -114,19 +117,21 @@ inline float Credit::extend_way(Vec step, float elapsed_s, float error_m) {
   return way.dot(way) > square(kWayErrors * error_m) ? step.dot(way) / way.length() : 0;
 }
 
-inline float Credit::speed_miss_m(float to_m_s, float onward_m, float step_m, float elapsed_s, float error_m) const {
+inline float Credit::speed_miss_m(float to_m_s, float onward_m, float step_m, float elapsed_s, float error_m,
+                                  float most_error_m) const {
   const float from_m_s = static_cast<float>(speed_) * kSpeedUnit;
   const float claimed_m = (from_m_s + to_m_s) / 2 * elapsed_s;
   const float unsure_m = elapsed_s > kTellingStepS ? std::abs(from_m_s - to_m_s) / 2 * elapsed_s : 0;
   const float too_low_m = onward_m - (claimed_m + unsure_m) * kSpeedRatio;
   const float least_m = (claimed_m - unsure_m) * (1 / kSpeedRatio);
   const float slack_m = kSlackErrorsPerS * error_m * std::min(elapsed_s, kTellingStepS);
-  if (believes_speed()) return std::max(too_low_m, least_m - step_m) - slack_m;
+  const float high_slack_m = kSlackErrorsPerS * std::min(error_m, most_error_m) * std::min(elapsed_s, kTellingStepS);
+  if (believes_speed()) return std::max(too_low_m - slack_m, least_m - step_m - high_slack_m);
   // Any device is right about a car that stands, so that wins nothing back.
   return std::max(too_low_m, least_m - onward_m) - std::min(slack_m, least_m / 4);
 }
 
-inline void Credit::weigh(const Fix& fix, Vec step, float elapsed_s, float error_m) {
+inline void Credit::weigh(const Fix& fix, Vec step, float elapsed_s, float error_m, float most_error_m) {
   const float onward_m = extend_way(step, elapsed_s, error_m);
   const float per_m = (kDisbelief / kDisbeliefErrors) / error_m;
   const float most = elapsed_s > kTellingStepS ? kMostPerStep * kTellingStepS / elapsed_s : kMostPerStep;
@@ -135,7 +140,7 @@ inline void Credit::weigh(const Fix& fix, Vec step, float elapsed_s, float error
     doubt = static_cast<uint8_t>(std::clamp<float>(sum + 0.5F, 0, UINT8_MAX));
   };
   if (fix.speed_m_s >= 0 && speed_ != kNone)
-    add(speed_doubt_, speed_miss_m(fix.speed_m_s, onward_m, step.length(), elapsed_s, error_m));
+    add(speed_doubt_, speed_miss_m(fix.speed_m_s, onward_m, step.length(), elapsed_s, error_m, most_error_m));
   const bool is_slow = believes_speed() && fix.speed_m_s >= 0 && fix.speed_m_s < kHeadingSpeed;
   if (fix.heading >= 0 && heading_ != kNone && onward_m != 0 && !is_slow) {
     // In a turn, the heading at one end of a step may be all that suits it.

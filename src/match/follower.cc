@@ -22,6 +22,9 @@ constexpr float kStrayErrorM = 100;
 constexpr float kJumpCost = 24;
 constexpr float kJumpCostPerS = 0.2F;
 
+// See Credit::weigh. The answers to trails depend on the version of the snapping rule, so they have no such bound.
+constexpr float kExcusingErrorM = 4;
+
 constexpr float kHeldDegrees = 35;
 constexpr float kHeldSpeed = 4;
 constexpr float kHeldWeight = 10;
@@ -94,7 +97,7 @@ KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& f
 
   // A stray disproves nothing, so the trace takes this over only once the fix has a place.
   Credit credit = trace.credit_;
-  credit.weigh(fix, step, sighting.elapsed_s, sighting.error_m);
+  credit.weigh(fix, step, sighting.elapsed_s, sighting.error_m, is_anywhere_ ? INFINITY : kExcusingErrorM);
   if (!credit.believes_speed() && motion.reported_m_s() >= 0) motion.correct_speed(step.length() / sighting.elapsed_s);
   const Fix believed = credit.believed(fix);
   motion.add_movement(believed, trace.receiver_, sighting);

@@ -75,6 +75,33 @@ TEST(Devices, SlowTrafficTakesItsTimeWhateverSpeedIsReported) {
   }
 }
 
+TEST(Devices, AndWhateverAccuracyIsReportedWithIt) {
+  for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
+    Random random{seed};
+    const float factor = std::array{1.F, 1.94F, 1.94F, 2.24F, 3.6F}[seed % 5];
+    const float accuracy_m = std::array{Fix::kUnknown, Fix::kUnknown, 5.F, 10.F, 20.F}[random.below(5)];
+    const double every_s = std::array{1, 3, 5, 10}[random.below(4)];
+    const double m_s = random.uniform(5.3, 10);
+    const Speeds speeds = [=](double, double) { return m_s; };
+    const auto delays_s = [&](float times) {
+      Street street{kMain};
+      street.drive_every(10, speeds, 0, 500, {.every_s = every_s, .error_m = 2});
+      for (auto& [at_s, fix] : street.uploads()) {
+        fix.speed_m_s = times < 0 ? Fix::kUnknown : fix.speed_m_s * times;
+        fix.accuracy_m = accuracy_m;
+      }
+      return street.delays(450, 500);
+    };
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ": " << factor << " times " << m_s << " m/s, " << accuracy_m
+                                    << " m, every " << every_s << " s");
+    // Traffic at nearly a third of free flow is overstated under fixes that have no speed, too.
+    const double true_s = 2000 / m_s - 2000 / kMain.m_s();
+    const Street::Range delays = delays_s(factor);
+    EXPECT_GT(delays.least_s, true_s - 0.15 * 2000 / m_s);
+    EXPECT_LT(delays.most_s, std::max(true_s, delays_s(-1).most_s) + 0.2 * 2000 / m_s);
+  }
+}
+
 TEST(Devices, AQueueShowsWhateverSpeedOrHeadingIsReported) {
   const std::map<std::string, Device> devices{{"speed 0", with_speeds_times(0)},
                                               {"km/h", with_speeds_times(3.6F)},
