@@ -43,6 +43,8 @@ class Serializer {
   bool is_loading() const { return mode_ == Mode::kLoading; }
   // For one that leaves something out of what is stored.
   bool redacts() const { return redacts_; }
+  // Whether the bytes that it saves or measures are meant for a disk.
+  bool is_for_disk() const { return redacts_ || mode_ == Mode::kMeasuring; }
   size_t size() const { return size_; }
   // What was saved, in an order that compresses well. Its parts have under 10 MiB each, and threads may share the work.
   size_t parts() const { return pieces_by_part().size(); }

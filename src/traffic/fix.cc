@@ -13,7 +13,8 @@ static_assert(std::endian::native == std::endian::little);
 // A header has the version, the profile and the calendar's time of receipt, from the lowest bit up. Version 2, from
 // feature level 3 on, then has the run of the cluster's time, and a bit that says whether the calendar's lead follows.
 // Version 3 is version 2 with more after its fixes: the sequences of the first of them, and then a Trailer.
-constexpr uint64_t kLatestVersion = 3;
+// Version 4, from feature level 4 on, also has a fine byte for each fix, between the sequences and the Trailer.
+constexpr uint64_t kLatestVersion = 4;
 constexpr int kVersionBits = 4;
 constexpr int kProfileBits = 4;
 constexpr int kReceivedBits = 44;
@@ -104,11 +105,15 @@ Fix unpack_fix(Bits bits, int64_t received_unix_ms) {
   return fix;
 }
 
+// The nearest value whose lowest four bits are those.
+int32_t refined(int32_t units, int bits) { return units + ((bits - units + 8) & 15) - 8; }
+
 struct Header {
   Moment received;
   Profile profile = Profile::kCar;
   size_t bytes = kPartHeaderBytes;
   bool has_trailer = false;
+  bool has_fine_bytes = false;
 };
 
 struct Trailer {
@@ -146,7 +151,9 @@ Result<Header> unpack_header(std::string_view part) {
     return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads 1 to {}", version,
                  kLatestVersion);
   }
-  Header header{.profile = static_cast<Profile>(bits.take(kProfileBits)), .has_trailer = version == 3};
+  Header header{.profile = static_cast<Profile>(bits.take(kProfileBits)),
+                .has_trailer = version >= 3,
+                .has_fine_bytes = version >= 4};
   header.received = bits.take(kReceivedBits);
   header.received.run = static_cast<RunTag>(bits.take(kRunTagBits));
   if (bits.take(1) == 0) return header;
@@ -175,15 +182,19 @@ void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profil
   bits.append_to(part);
 }
 
-size_t count_fixes(std::string_view part) { return (part.size() - unpack_header(part)->bytes) / kPackedFixBytes; }
+Coordinate rounded_place(Coordinate place) {
+  return {static_cast<int32_t>(steps(place.x - kWest) * kUnitsPerStep + kWest),
+          static_cast<int32_t>(steps(place.y - kSouth) * kUnitsPerStep + kSouth)};
+}
 
 void declare(const Declared& declared, std::string& part) {
-  if (declared.sender == 0 && !declared.is_backfill && declared.sequences.empty()) return;
+  if (declared.sender == 0 && !declared.is_backfill && declared.sequences.empty() && declared.fine_bytes.empty())
+    return;
   const Trailer trailer{static_cast<uint32_t>(declared.sequences.size()), declared.sender, declared.is_backfill};
-  part[0] = static_cast<char>(part[0] >> kVersionBits << kVersionBits | 3);
+  part[0] = static_cast<char>(part[0] >> kVersionBits << kVersionBits | (declared.fine_bytes.empty() ? 3 : 4));
   if (trailer.sequences != 0)
     part.append(reinterpret_cast<const char*>(declared.sequences.data()), trailer.sequence_bytes());
-  part.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  part.append(declared.fine_bytes).append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
 }
 
 Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile) {
@@ -193,12 +204,11 @@ Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Prof
   Trailer trailer;
   if (header->has_trailer) std::memcpy(&trailer, part.data() + part.size() - sizeof trailer, sizeof trailer);
   const size_t other_bytes = header->bytes + (header->has_trailer ? trailer.sequence_bytes() + sizeof trailer : 0);
-  if (part.size() < other_bytes + trailer.sequences * kPackedFixBytes ||
-      (part.size() - other_bytes) % kPackedFixBytes != 0) {
+  const size_t fix_bytes = kPackedFixBytes + (header->has_fine_bytes ? 1 : 0);
+  if (part.size() < other_bytes + trailer.sequences * fix_bytes || (part.size() - other_bytes) % fix_bytes != 0)
     return not_whole(part);
-  }
   if (header->profile != profile) return header->received;
-  const size_t end = header->bytes + part.size() - other_bytes;
+  const size_t end = header->bytes + (part.size() - other_bytes) / fix_bytes * kPackedFixBytes;
   for (size_t at = header->bytes; at < end; at += kPackedFixBytes) {
     fixes.push_back(unpack_fix(Bits{{part.data() + at, kPackedFixBytes}}, header->received.unix_ms));
   }
@@ -206,8 +216,12 @@ Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Prof
   for (size_t at = 0; Fix & fix : fixes) {
     fix.sender = trailer.sender;
     fix.is_backfill = trailer.is_backfill != 0;
-    if (at < trailer.sequences)
-      std::memcpy(&fix.sequence, &part[end + at++ * sizeof fix.sequence], sizeof fix.sequence);
+    if (at < trailer.sequences) std::memcpy(&fix.sequence, &part[end + at * sizeof fix.sequence], sizeof fix.sequence);
+    if (header->has_fine_bytes) {
+      const auto fine = static_cast<uint8_t>(part[end + trailer.sequence_bytes() + at]);
+      fix.place = {refined(fix.place.x, fine), refined(fix.place.y, fine >> 4)};
+    }
+    ++at;
   }
   return header->received;
 }

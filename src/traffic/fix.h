@@ -1,4 +1,4 @@
-// One GPS fix, and the 16-byte form in which fixes are stored.
+// One GPS fix, and the form in which fixes are stored: 16 bytes, and from feature level 4 on a 17th.
 #pragma once
 
 #include <cstdint>
@@ -61,8 +61,11 @@ constexpr size_t kPackedFixBytes = 16;
 // way that does not depend on the time received, so a repeated fix is still equal to the first.
 void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profile = Profile::kCar);
 
-// How many fixes `pack_fix` has added to a part so far.
-size_t count_fixes(std::string_view part);
+// The place that a packed fix has without its fine byte.
+Coordinate rounded_place(Coordinate place);
+// The lowest bits of a place. With them, two places that round alike are nearly always unpacked as different ones, and
+// only a place that was sent again is sure to be equal.
+constexpr uint8_t fine_byte_of(Coordinate place) { return static_cast<uint8_t>((place.x & 15) | (place.y & 15) << 4); }
 
 // What a sender may say about a part's fixes.
 struct Declared {
@@ -70,6 +73,8 @@ struct Declared {
   bool is_backfill = false;
   // These are by fix, as in Fix. Those at the end that have none may be left out.
   std::span<const uint16_t> sequences;
+  // This has each fix's `fine_byte_of`, or nothing. Only nodes of feature level 4 can read a part that has them.
+  std::string_view fine_bytes;
 };
 
 // Ends a part with that, unless there is nothing to say. Only nodes of feature level 3 can read it then.

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <utility>
 
 #include "traffic/fix.h"
 #include "traffic/track_summary.h"
 
 namespace kestrel::traffic {
 
-// Which times a driver's fixes have covered, by its own clock.
+// Which times a track has covered, by its driver's own clock.
 struct FixTimes {
   // One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
   static constexpr int64_t kGapMs = 20'000;
@@ -17,8 +18,6 @@ struct FixTimes {
   static constexpr int kOnTimeS = 15;
   bool operator==(const FixTimes&) const = default;
 
-  // Whether a fix that later ones have overtaken tells of a time of which nothing is known.
-  bool lacks(int64_t unix_ms) const { return unix_ms > gap_from_unix_ms && unix_ms < gap_until_unix_ms; }
   void note(int64_t unix_ms) {
     if (unix_ms - seen_unix_ms > kGapMs) {
       gap_from_unix_ms = seen_unix_ms;
@@ -47,11 +46,42 @@ struct FixTimes {
   int64_t lead_s : 16 = 0;
 };
 
+// A time in which a driver was not heard, as a FixLedger knows it.
+struct GapSummary {
+  static constexpr int64_t kTenthMs = 100;
+  static constexpr uint16_t kAllTime = UINT16_MAX;
+  bool operator==(const GapSummary&) const = default;
+
+  // Both take the time of the driver's latest fix. Rounding never widens a gap.
+  static GapSummary of(int64_t from_unix_ms, int64_t until_unix_ms, int64_t seen_unix_ms) {
+    const int64_t ended_ds = (std::max<int64_t>(seen_unix_ms - until_unix_ms, 0) + kTenthMs - 1) / kTenthMs;
+    const int64_t lasted_ds = std::min<int64_t>((seen_unix_ms - from_unix_ms) / kTenthMs - ended_ds, kAllTime);
+    if (ended_ds * kTenthMs > kHourMs || lasted_ds <= 0) return {};
+    return {static_cast<uint16_t>(ended_ds), static_cast<uint16_t>(lasted_ds)};
+  }
+  std::pair<int64_t, int64_t> times(int64_t seen_unix_ms) const {
+    const int64_t until_unix_ms = seen_unix_ms - ended_ds * kTenthMs;
+    return {lasted_ds == kAllTime ? 0 : until_unix_ms - lasted_ds * kTenthMs, until_unix_ms};
+  }
+
+  // In tenths of a second, how long before that fix it ended, and its length. One with no length is blank.
+  uint16_t ended_ds = 0;
+  uint16_t lasted_ds = 0;
+
+ private:
+  static constexpr int64_t kHourMs = 3'600'000;
+};
+using GapSummaries = std::array<GapSummary, 4>;
+
+inline GapSummaries latest_gap_of(const FixTimes& times) {
+  return {GapSummary::of(times.gap_from_unix_ms, times.gap_until_unix_ms, times.seen_unix_ms)};
+}
+
 // What outlasts a driver's track, also in a seal. So it must not tell where the driver was.
 struct KnownDriver {
   // The time between two sweeps of silent tracks.
   static constexpr int64_t kSweepMs = 120'000;
-  // A driver is remembered until a repeat of its last fix would be too old to count, by its own clock.
+  // A driver is remembered until a repeat of its last fix would be too old to raise a jam, by its own clock.
   static constexpr int64_t kRememberedMs = 600'000;
   static constexpr uint8_t kCompassPoints = 8;
   bool operator==(const KnownDriver&) const = default;
@@ -69,6 +99,8 @@ struct KnownDriver {
   uint8_t facing = 0;
   // It is filled in only for a seal, and only if the driver has a track.
   TrackSummary track;
+  // Late fixes are new in these gaps.
+  GapSummaries gaps{};
 };
 
 // A named gateway that has lost its phones, as in Senders.

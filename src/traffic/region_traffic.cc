@@ -262,9 +262,7 @@ class RegionTraffic::Parts {
       estimate.evidence[jam.index] = kJamEvidence;
   }
 
-  void fade_flow(int64_t elapsed_ms) {
-    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
-  }
+  void fade_flow(int64_t elapsed_ms) { flow_.pass_time(static_cast<float>(elapsed_ms) / 1000); }
 
   // Evidence only ever gets older, though a backlog's present may lie a little before the last.
   int64_t pass_time(Moment now) {

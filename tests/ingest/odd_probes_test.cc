@@ -41,7 +41,9 @@ TEST_F(OddProbes, OnlyThoseWithACarsLabelAreStoredAndTheOtherLabelsAreNamed) {
   EXPECT_EQ(batch.reply.accepted(), request_.probes_size());
   EXPECT_EQ(batch.reply.ignored(), 2 * others.size());
   EXPECT_THAT(batch.reply.ignored_vehicles(), testing::ElementsAreArray(others));
-  EXPECT_EQ(batch.entry.part(0).bytes.size() / traffic::kPackedFixBytes, cars.size());
+  std::vector<traffic::Fix> stored;
+  ASSERT_TRUE(traffic::unpack_fixes(batch.entry.part(0).bytes, stored));
+  EXPECT_EQ(stored.size(), cars.size());
 }
 
 TEST_F(OddProbes, AReplyNamesFewLabelsAndEachIsShortText) {

@@ -27,7 +27,11 @@ v1::Probe& add_probe(v1::PushProbesRequest& request, Coordinate place) {
   return probe;
 }
 
-size_t fixes_in(const store::Part& part) { return part.bytes.size() / traffic::kPackedFixBytes; }
+size_t fixes_in(const store::Part& part) {
+  std::vector<traffic::Fix> fixes;
+  value_or_fail(traffic::unpack_fixes(part.bytes, fixes));
+  return fixes.size();
+}
 
 TEST(PackBatch, RejectsEachBadProbeWithItsReasonAndKeepsTheGood) {
   const test::Town town{"A-B"};
@@ -73,6 +77,20 @@ TEST(PackBatch, TakesAnAccuracyOfZeroForUnknown) {
     EXPECT_LT(fixes[0].accuracy_m, 0);
     EXPECT_LT(fixes[1].accuracy_m, 0);
     EXPECT_NEAR(fixes[2].accuracy_m, 5, 1);
+  }
+}
+
+TEST(PackBatch, KeepsPlacesApartThatRoundAlikeFromFeatureLevel4On) {
+  const test::Town town{"A-B"};
+  const Coordinate place = traffic::rounded_place(town.place('A'));
+  v1::PushProbesRequest request;
+  for (const int units : {0, 0, 1}) add_probe(request, {place.x + units, place.y});
+  for (const FeatureLevel level : {3, 4}) {
+    const auto batch = pack_batch(town.map(), request, kNow, store::kFirstMap, {}, nullptr, {}, level);
+    std::vector<traffic::Fix> fixes;
+    ASSERT_TRUE(traffic::unpack_fixes(batch->entry.part(0).bytes, fixes));
+    EXPECT_EQ(fixes.at(0).place, fixes.at(1).place);
+    EXPECT_EQ(fixes.at(1).place == fixes.at(2).place, level == 3);
   }
 }
 

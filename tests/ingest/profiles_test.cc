@@ -191,6 +191,12 @@ TEST_F(Profiles, BicyclesLearnASlowAverageAndMoveNobodyElse) {
   EXPECT_THAT(all_kmh(), testing::ElementsAre(kFreeKmh, kFreeKmh, kFreeKmh, testing::Gt(18)));
 }
 
+TEST_F(Profiles, BicyclesCountThoughTheirFixesAreFortyMinutesLate) {
+  cluster_.drivers = {.kmh = 24, .lateness = 40min, .vehicle = "bicycle"};
+  run_for(15min);
+  EXPECT_NEAR(kmh(kBicycle), 24, 1);
+}
+
 TEST_F(Profiles, EachKeepsItsOwnSpeedThroughAChangeOfOwnerAndOfMap) {
   cluster_.drivers.kmh = 15;
   cluster_.riders = {.kmh = 28, .vehicle = "motorbike"};

@@ -49,6 +49,37 @@ TEST(Fix, ARepeatEqualsTheFirstWheneverItArrives) {
     EXPECT_EQ(round_trip(fix, kNow + later_ms), round_trip(fix, kNow));
 }
 
+TEST(Fix, WithItsFineByteEqualsAnotherNearlyOnlyIfItWasSentSo) {
+  Random random{1};
+  std::string part, fine_bytes;
+  std::vector<Fix> sent{{.unix_ms = kNow, .place = Coordinate::from_degrees(-8.61, 41.15), .sequence = 5}};
+  for (int i = 0; i < 10'000; ++i) {
+    const Coordinate last = sent.back().place;
+    const auto moved = [&](int32_t units) { return units + static_cast<int32_t>(random.below(41)) - 20; };
+    sent.push_back({.unix_ms = kNow, .place = random.chance(0.2) ? last : Coordinate{moved(last.x), moved(last.y)}});
+  }
+  for (const Fix& fix : sent) {
+    pack_fix(fix, kNow, part);
+    fine_bytes.push_back(static_cast<char>(fine_byte_of(fix.place)));
+  }
+  declare({.sequences = {&sent[0].sequence, 1}, .fine_bytes = fine_bytes}, part);
+  std::vector<Fix> fixes;
+  ASSERT_TRUE(unpack_fixes(part, fixes));
+  ASSERT_EQ(fixes.size(), sent.size());
+  EXPECT_EQ(fixes[0].place, sent[0].place);
+  EXPECT_EQ(fixes[0].sequence, 5);
+  int false_repeats = 0;
+  for (size_t i = 1; i < sent.size(); ++i) {
+    EXPECT_LT(distance_m(fixes[i].place, sent[i].place), 0.8);
+    EXPECT_EQ(rounded_place(fixes[i].place), rounded_place(sent[i].place));
+    const bool is_repeat = sent[i].place == sent[i - 1].place;
+    EXPECT_TRUE(!is_repeat || fixes[i].place == fixes[i - 1].place);
+    false_repeats += !is_repeat && fixes[i].place == fixes[i - 1].place;
+  }
+  EXPECT_LT(false_repeats, 60);
+  EXPECT_FALSE(unpack_fixes(part.substr(0, 8) + part.substr(24), fixes));
+}
+
 TEST(Fix, TakesSixteenBytesAndRefusesDamagedParts) {
   std::string part;
   for (int i = 0; i < 3; ++i) pack_fix({.unix_ms = kNow}, kNow, part);
@@ -57,8 +88,8 @@ TEST(Fix, TakesSixteenBytesAndRefusesDamagedParts) {
   std::vector<Fix> fixes;
   EXPECT_FALSE(unpack_fixes("", fixes));
   EXPECT_FALSE(unpack_fixes(part.substr(0, part.size() - 1), fixes));
-  part[0] = 4;
-  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 4, and this program reads 1 to 3");
+  part[0] = 5;
+  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 5, and this program reads 1 to 4");
 }
 
 TEST(PackedFix, KeepsBothTimesOfReceiptAndItsRun) {

@@ -31,12 +31,13 @@ DERIVED = {
 }
 # These hold nothing between two steps of a tracker.
 SCRATCH = {
-    "Drivers": "arrivals_",
+    "Drivers": "arrivals_ has_named_fixes_",
     "HeldJams": "renamed_ago_s_",
     "Jams": "found_ survey_",
     "Matcher": "far_fixes_lost_ follower_ output_ parting_ unused_",
     "Places": "sighted_ ticked_",
-    "Shard": "jobs_ queue_ sender_reports_ sort_space_",
+    "Senders": "ended_",
+    "Shard": "jobs_ queue_ rewind_due_ sort_space_",
 }
 # The tracker keeps these, and sets them before it loads the rest.
 GIVEN = {"Flow": "expected_", "Parts": "renamed_", "Places": "timeline_ vendor_squares_"}

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/shifted_seed.h"
+#include "traffic/seeds.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -59,6 +60,37 @@ TEST(Senders, ANameOrNumbersTellAFrozenGatewayFromStandingCarsThoughOthersMoveNe
     EXPECT_LT(delay_from_frozen_gateway_s({.numbers = true}, seed, true), 30) << "seed " << seed;
   }
   EXPECT_GT(untold_jams, 5) << "the scenes should deceive an owner that is told nothing";
+}
+
+// The same gateway, but one of its last places may be a stray, it may upload seldom, and its counters may begin again.
+double delay_from_untidy_gateway_s(Told told, uint64_t seed) {
+  Random random{seed};
+  Street street{kMain};
+  street.drive_every(4, street.free_flow(), 0, 400, {.has_sensors = random.chance(0.5)});
+  const auto cars = take_cars(street, told);
+  for (int second = 0; second < 700; ++second) street.drive(street.free_flow(), second, {}, second + 24);
+  const double batch_s = std::array{1, 60, 90}[seed % 3];
+  const double phase_s = random.uniform(0, batch_s);
+  for (auto [driver, fixes] : cars) {
+    const bool freezes = std::erase_if(fixes, [](const Fix& fix) { return second_of(fix) > 400; }) != 0;
+    if (fixes.size() > 4 && told.numbers) fixes[1].sequence = fixes[0].sequence;
+    if (freezes && !fixes.empty() && random.chance(0.1)) fixes.back().place.y -= 18'000;
+    while (freezes && !fixes.empty() && second_of(fixes.back()) < 700) {
+      Fix& echo = fixes.emplace_back(Fix{fixes.back()});
+      echo.unix_ms += 4000;
+      echo.speed_m_s = Fix::kUnknown;
+    }
+    for (const Fix& fix : fixes)
+      street.upload(fix, std::ceil((second_of(fix) - phase_s) / batch_s) * batch_s + phase_s);
+  }
+  return street.delays(400, 700).most_s;
+}
+
+TEST(Senders, SoTheyDoWhateverItsLastPlacesItsBatchesAndItsCountersPast) {
+  for (uint64_t seed = 0; seed < seed_count(12); ++seed) {
+    EXPECT_LT(delay_from_untidy_gateway_s({.name = true}, seed), 30) << "seed " << seed;
+    EXPECT_LT(delay_from_untidy_gateway_s({.numbers = true}, seed), 30) << "seed " << seed;
+  }
 }
 
 // They are all of their sender's cars, and their phones repeat one place while they stand.

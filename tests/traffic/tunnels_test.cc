@@ -44,6 +44,22 @@ class Tunnel : public Street {
   double block_s_;
 };
 
+TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {
+  const auto delay_s = [](bool repeats) {
+    Tunnel tunnel{kMain};
+    for (int start_s = 0; start_s < 700; start_s += 12) tunnel.drive_through(tunnel.queue(1000, 99, 0.0, 300), start_s);
+    std::map<DriverHash, std::pair<double, Fix>> last;
+    for (const auto& [at_s, fix] : tunnel.uploads()) last[fix.driver] = {at_s, fix};
+    for (const auto& [driver, upload] : last) {
+      for (int later_s = 4; repeats && later_s < 500; later_s += 4)
+        tunnel.upload(upload.second, upload.first + later_s);
+    }
+    return tunnel.delays(610, 700).least_s;
+  };
+  ASSERT_GT(delay_s(false), 200);
+  EXPECT_NEAR(delay_s(true), delay_s(false), 10);
+}
+
 TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
   for (const Road& road : {kMotorway, kMain}) {
     for (const int gap_s : {6, 15, 60}) {

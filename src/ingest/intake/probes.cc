@@ -14,6 +14,8 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr double kMaxSpeedMS = 150;
+// Below this level, places that differ by under a metre may be stored as equal.
+constexpr FeatureLevel kFinePlacesLevel = 4;
 // This is the usual work for one fix. Admission allows for that much.
 constexpr float kUsualWorkS = 5e-6F;
 
@@ -171,9 +173,17 @@ Result<> read_declaration(protozero::pbf_reader& fields, BatchView& batch) {
 class Packer {
  public:
   Packer(const map::Map& map, Moment now, const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars)
-      : map_(map), now_(now), hash_driver_(hash_driver), sparse_(sparse), cars_(cars), packed_(thread_parts()) {
-    packed_.resize(map.regions().size());
-    for (std::string& part : packed_) part.clear();
+      : map_(map),
+        now_(now),
+        hash_driver_(hash_driver),
+        sparse_(sparse),
+        cars_(cars),
+        packed_(thread_parts()[0]),
+        fine_bytes_(thread_parts()[1]) {
+    for (IdVector<RegionId, std::string>& parts : thread_parts()) {
+      parts.resize(map.regions().size());
+      for (std::string& part : parts) part.clear();
+    }
   }
 
   // Its text must last until finish().
@@ -195,6 +205,7 @@ class Packer {
         const auto numbered = sequences_.find(region);
         traffic::Declared declared{sender, batch.is_backfill};
         if (numbered != sequences_.end()) declared.sequences = numbered->second;
+        if (level >= kFinePlacesLevel) declared.fine_bytes = fine_bytes_[region];
         traffic::declare(declared, packed_[region]);
       }
       regions.push_back(region);
@@ -202,7 +213,7 @@ class Packer {
     }
     std::vector<ExtraWork> extra_work;
     for (const auto& [region, seconds] : extra_work_s_) {
-      const size_t fixes = packed_[region].size() / traffic::kPackedFixBytes;
+      const size_t fixes = fine_bytes_[region].size();
       if (seconds > kUsualWorkS * static_cast<float>(fixes)) extra_work.push_back({region, seconds});
     }
     if (batch.is_backfill) sampled_unix_ms_.clear();
@@ -214,8 +225,8 @@ class Packer {
   static constexpr size_t kGroup = 64;
 
   // Kept between batches for the sake of their capacity.
-  static IdVector<RegionId, std::string>& thread_parts() {
-    thread_local IdVector<RegionId, std::string> parts;
+  static std::array<IdVector<RegionId, std::string>, 2>& thread_parts() {
+    thread_local std::array<IdVector<RegionId, std::string>, 2> parts;
     return parts;
   }
 
@@ -269,9 +280,10 @@ class Packer {
 
   void pack_into(RegionId region, const traffic::Fix& fix, Profile profile) {
     traffic::pack_fix(fix, now_, packed_[region], profile);
+    fine_bytes_[region].push_back(static_cast<char>(traffic::fine_byte_of(fix.place)));
     if (fix.sequence == 0) return;
     std::vector<uint16_t>& sequences = sequences_[region];
-    sequences.resize(traffic::count_fixes(packed_[region]));
+    sequences.resize(fine_bytes_[region].size());
     sequences.back() = fix.sequence;
   }
 
@@ -293,6 +305,7 @@ class Packer {
   SparseDrivers* sparse_;
   const CarLabels& cars_;
   IdVector<RegionId, std::string>& packed_;
+  IdVector<RegionId, std::string>& fine_bytes_;
   boost::container::static_vector<ProbeView, kGroup> waiting_;
   std::map<RegionId, std::vector<uint16_t>> sequences_;
   std::map<RegionId, float> extra_work_s_;

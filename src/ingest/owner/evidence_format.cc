@@ -252,7 +252,7 @@ void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
   out.set_seen_unix_ds(*middle / kMsPerTenth);
   encode_tracks(all, out);
   traffic::DriverHash last = 0;
-  for (const auto& [driver, times, age, has_driven, stood, facing, track] : all) {
+  for (const auto& [driver, times, age, has_driven, stood, facing, track, gaps] : all) {
     const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
     out.add_driver_steps(driver - std::exchange(last, driver));
     out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit |
@@ -289,6 +289,7 @@ std::vector<traffic::KnownDriver> decode(const pb::KnownDrivers& in) {
     }
     all.push_back({driver += in.driver_steps(i), times, static_cast<uint8_t>(flags / kAgeUnit),
                    (flags & kHasDriven) != 0, (flags & kStood) != 0});
+    all.back().gaps = traffic::latest_gap_of(times);
     if (i < std::ssize(in.facing())) all.back().facing = static_cast<uint8_t>(in.facing()[i]);
   }
   return all;

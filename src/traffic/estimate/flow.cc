@@ -48,9 +48,7 @@ constexpr int64_t kLongStillS = 480;
 constexpr float kForeverS = 1e5;
 // Nor does a late feed's older passage count there, as it would be given the vendor's age.
 constexpr auto kOldS = static_cast<float>(to_ms(Places::kOldAfter)) / 1000;
-static_assert((Road::kQueueTicks + 1) * kQueueTickS < to_ms(timers::kOldestUnmarked) / 1000);
-// An older one may be a repeat whose driver is forgotten.
-constexpr auto kOldestS = static_cast<float>(KnownDriver::kRememberedMs) / 1000;
+static_assert((Road::kQueueTicks + 1) * kQueueTickS * 1000 < to_ms(timers::kOldestUnmarked));
 
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / Road::kEvidencePerWeight; }
 
@@ -130,7 +128,7 @@ KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
     zones_.load_ahead(segments_.index_of(one.segment));
   }
   roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) {
-    const bool is_outdated = one.age_s > kOldS && (one.age_s > kOldestS || zones_.of(index).is_left_to_vendor);
+    const bool is_outdated = one.age_s > kOldS && zones_.of(index).is_left_to_vendor;
     if (!one.is_crawler && !is_outdated) add(one, road_at(index));
   });
 }
@@ -141,7 +139,8 @@ void Flow::add(const Passage& passage, Road& road) {
   const float free_flow_s = driven_m / metres_per_second(road.free_flow);
   const bool is_back = road.drivers[0] == passage.driver && share > 0.9F;
   bring_to_front(road, passage.driver);
-  if (road.wait_s.weight < Road::kFewCars && !is_back) add_lone_queue(passage, free_flow_s, road);
+  if (road.wait_s.weight < Road::kFewCars && !is_back && memory_s(passage.age_s) < kOldS)
+    add_lone_queue(passage, free_flow_s, road);
 
   // At lights, only those who drove straight through show the road's pace. All that the others lost is their wait.
   const bool met_red = road.signal && passage.stood_s > kShortestRedS;
@@ -293,7 +292,8 @@ Estimate Flow::estimate(const Places& places) {
   });
   // A pass goes by the zones' paces from the one before, which after a long pause are as old as that.
   const auto has_leapt = [](const Zones::Zone& zone) { return zone.faded_s > kLongestEasedS; };
-  return std::ranges::any_of(zones_.all(), has_leapt) ? estimate_zones([](Zones::Zone&) { return 0.F; }) : estimate;
+  if (std::ranges::any_of(zones_.all(), has_leapt)) estimate = estimate_zones([](Zones::Zone&) { return 0.F; });
+  return estimate;
 }
 
 // One pass over the roads, with the zones' paces from the estimate before.

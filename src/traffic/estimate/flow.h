@@ -46,8 +46,8 @@ class Flow {
     road_at(index).jammed = 2;
   }
 
-  // Evidence fades by all the time that has passed. Where the feed is away, that is put off until the feed is back or an
-  // unmarked answer may no longer have the last speeds. In a place that is left to a vendor, they have gone by then.
+  // Evidence fades by all the time that has passed. Where the feed is away, that is put off until the feed is back or
+  // an unmarked answer may no longer have the last speeds. In a place that is left to a vendor, they have gone by then.
   Estimate estimate(const Places& places);
   std::vector<LastingPace> lasting() const;
 

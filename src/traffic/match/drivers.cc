@@ -16,10 +16,14 @@ Drivers::Drivers(const map::Map& map, RegionId region, bool lists_matches) : gra
 }
 
 void Drivers::add(std::span<const Fix> fixes, Moment received, Use use) {
-  for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received, use);
+  for (const Fix& fix : fixes) {
+    shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received, use);
+    has_named_fixes_ |= fix.sender != 0;
+  }
 }
 
 void Drivers::advance(Moment now, bool drops_silent_tracks, Threads& threads) {
+  if (std::exchange(has_named_fixes_, false)) watch_senders(threads);
   constexpr size_t kNsPerFix = 800;
   threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
     for (Shard& shard : shards().subspan(first, end - first)) {
@@ -29,9 +33,17 @@ void Drivers::advance(Moment now, bool drops_silent_tracks, Threads& threads) {
       shard.drop_spare_room();
     }
   });
+}
+
+void Drivers::watch_senders(Threads& threads) {
+  constexpr size_t kNsPerFix = 100;
+  std::vector<std::vector<Senders::Report>> by_shard(shards_.size());
+  threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
+    for (size_t shard = first; shard < end; ++shard) by_shard[shard] = shards_[shard].report_senders();
+  });
   std::vector<Senders::Report> reports;
-  for (const Shard& shard : shards_) std::ranges::copy(shard.sender_reports(), std::back_inserter(reports));
-  senders_.add(reports);
+  for (const auto& some : by_shard) reports.insert(reports.end(), some.begin(), some.end());
+  senders_.add(std::move(reports));
 }
 
 void Drivers::clear_queue() {

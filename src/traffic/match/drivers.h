@@ -45,12 +45,16 @@ class Drivers {
     return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
   }
 
+  // Finds the senders that are frozen, so that the same step can leave out their repeats.
+  void watch_senders(Threads& threads);
+
   PieceGraph graph_;
   std::vector<Shard> shards_;
   SilentLines silent_lines_{graph_};
   Senders senders_;
   // The shard of each queued fix.
   std::vector<uint8_t> arrivals_;
+  bool has_named_fixes_ = false;
 };
 
 void Drivers::for_each_arrival(auto take) const {

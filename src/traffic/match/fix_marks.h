@@ -45,7 +45,8 @@ class FixMarks {
   static size_t slot_of(int64_t unix_ms) { return static_cast<size_t>(unix_ms / kPeriodMs) % kMarks; }
   static Mark mark_of(const Fix& fix, int64_t seen_unix_ms);
   void mark(const Fix& fix, int64_t seen_unix_ms);
-  bool contradicts(const Fix& fix) const;
+  // Returns whether the fix contradicted a mark.
+  bool drop_contradicted(const Fix& fix);
 
   std::array<Mark, kMarks> marks_{};
   // These describe the latest unbroken run of supposed repeats. Times are milliseconds, modulo 2^32.

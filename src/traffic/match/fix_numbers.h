@@ -7,6 +7,11 @@
 
 namespace kestrel::traffic {
 
+// It is never 0.
+inline uint16_t hash_place(DriverHash driver, Coordinate place) {
+  return static_cast<uint16_t>(1 + mix64(driver + std::bit_cast<uint64_t>(place)) % UINT16_MAX);
+}
+
 // What a driver's sequences say about a fix, where its time says otherwise. A counter may begin again at any time, and
 // a column of that name may mean something else, so only two plain cases are believed.
 class FixNumbers {
@@ -15,8 +20,9 @@ class FixNumbers {
   bool is_restamped(const Fix& fix) {
     const int step = step_to(fix);
     const bool has_same_number = fix.sequence == last_;
-    const auto place = static_cast<uint16_t>(1 + mix64(fix.driver + std::bit_cast<uint64_t>(fix.place)) % UINT16_MAX);
-    is_doubted_ |= has_same_number && place_ != 0 && place != place_;
+    const uint16_t place = hash_place(fix.driver, fix.place);
+    if (has_same_number && place_ != 0 && place != place_) doubts_ = kRisesToTrust;
+    if (doubts_ != 0 && step >= 1 && step <= kLongestStep) --doubts_;
     if (last_ == 0 || step > kLongestStep || risen_ + step >= kSequences - kLongestStep) {
       rising_since_unix_s_ = static_cast<uint32_t>(fix.unix_ms / 1000);
       risen_ = 0;
@@ -25,13 +31,14 @@ class FixNumbers {
     }
     last_ = fix.sequence;
     place_ = place;
-    return has_same_number && !is_doubted_;
+    return has_same_number && doubts_ == 0;
   }
+  bool is_last_number(const Fix& fix) const { return fix.sequence != 0 && fix.sequence == last_ && doubts_ == 0; }
   // Whether a fix with an old time was taken just after the newest one, so that it cannot be a repeat. That is known
   // only if the counter has done nothing but rise since that time, as a fix from before may have had any number.
   bool comes_next(const Fix& fix) const {
     const int step = step_to(fix);
-    return last_ != 0 && !is_doubted_ && step >= 1 && step <= kLongestStep && fix.unix_ms / 1000 > rising_since_unix_s_;
+    return last_ != 0 && doubts_ == 0 && step >= 1 && step <= kLongestStep && fix.unix_ms / 1000 > rising_since_unix_s_;
   }
   // A hash would bear out a guess at where the driver was, so a checkpoint has none.
   void forget_place() { place_ = 0; }
@@ -39,6 +46,7 @@ class FixNumbers {
  private:
   // A phone may number its fixes each second, and send one a minute.
   static constexpr int kLongestStep = 75;
+  static constexpr uint8_t kRisesToTrust = 2;
 
   int step_to(const Fix& fix) const { return (fix.sequence - last_ + kSequences) % kSequences; }
 
@@ -48,8 +56,8 @@ class FixNumbers {
   uint16_t last_ = 0;
   // A hash of the last fix's place, or 0 if it has been forgotten. The track has no place if no road fitted that fix.
   uint16_t place_ = 0;
-  // Two different places have had the same number.
-  bool is_doubted_ = false;
+  // After two different places have had the same number, the counter must rise so many more times to be believed.
+  uint8_t doubts_ = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -181,7 +181,8 @@ KnownDriver Matcher::known_of(const Track& track) const {
           .times = track.times,
           .has_driven = track.holds.has_driven(),
           .stood = stood,
-          .facing = track.trace.motion().speed_m_s() < kHaltingSpeed ? facing_of(graph_, track) : uint8_t{0}};
+          .facing = track.trace.motion().speed_m_s() < kHaltingSpeed ? facing_of(graph_, track) : uint8_t{0},
+          .gaps = latest_gap_of(track.times)};
 }
 
 std::optional<Parting> Matcher::parting_of(const Track& track) const {
@@ -346,7 +347,7 @@ std::optional<Parting> Matcher::parting_before(const Track& track, const Fix& fi
 KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment received, Use use, Stamp now) {
   ++output_.counts.fixes;
   const match::Fix reading{fix.unix_ms, fix.place, fix.heading, fix.speed_m_s, fix.accuracy_m};
-  // A fix that a later one has overtaken adds nothing, as the path past it is known.
+  // A track goes only forward in time.
   if (fix.unix_ms <= times_of(track, use).seen_unix_ms || !track.trace.is_news(reading)) {
     ++output_.counts.stale;
     return Worth::kNone;

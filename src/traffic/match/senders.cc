@@ -4,13 +4,21 @@
 
 namespace kestrel::traffic {
 
-void Senders::add(std::span<const Report> reports) {
+void Senders::add(std::vector<Report> reports) {
+  ended_.clear();
+  std::ranges::sort(reports, {}, [](const Report& one) { return std::pair{one.at, !one.has_moved}; });
   for (const auto& [tag, has_moved, at] : reports) {
-    if (has_moved && at > senders_[tag].moved) senders_[tag] = {at};
+    Sender& sender = senders_[tag];
+    if (at <= sender.moved) continue;
+    if (has_moved && is_frozen(tag)) ended_.push_back({tag, sender.moved, at});
+    sender = has_moved ? Sender{at} : Sender{sender.moved, sender.dead_stops + 1};
   }
-  for (const auto& [tag, has_moved, at] : reports) {
-    if (!has_moved && at > senders_[tag].moved) ++senders_[tag].dead_stops;
-  }
+}
+
+bool Senders::was_frozen(SenderTag sender, Stamp at) const {
+  return is_frozen(sender) || std::ranges::any_of(ended_, [=](const Freeze& one) {
+           return one.sender == sender && at > one.from && at <= one.until;
+         });
 }
 
 std::vector<FrozenSender> Senders::frozen() const {

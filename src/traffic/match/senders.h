@@ -21,14 +21,15 @@ class Senders {
     Stamp at;
   };
 
-  // Takes a round's reports in any order.
-  void add(std::span<const Report> reports);
+  // Takes a round's reports in any order, before any of that round's fixes is judged.
+  void add(std::vector<Report> reports);
   // Its repeated places are then no fixes. That ends with the first place that changes.
-  bool is_frozen(SenderTag sender) const { return senders_[sender].dead_stops >= kLeastDeadStops; }
+  bool was_frozen(SenderTag sender, Stamp at) const;
 
   // A new owner has seen no car stop dead, so a summary lists these. Several regions may have listed one sender.
   std::vector<FrozenSender> frozen() const;
   void restore(const FrozenSender& frozen);
+  void serialize(auto& serializer) { serializer(senders_); }
 
  private:
   static constexpr int64_t kLeastDeadStops = 8;
@@ -39,7 +40,17 @@ class Senders {
     int64_t dead_stops = 0;
   };
 
+  struct Freeze {
+    SenderTag sender = 0;
+    Stamp from;
+    Stamp until;
+  };
+
+  bool is_frozen(SenderTag sender) const { return senders_[sender].dead_stops >= kLeastDeadStops; }
+
   std::array<Sender, size_t{UINT8_MAX} + 1> senders_{};
+  // These freezes ended in the latest round.
+  std::vector<Freeze> ended_;
 };
 
 }  // namespace kestrel::traffic

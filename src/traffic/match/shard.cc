@@ -28,23 +28,32 @@ constexpr DriverHash kSpareTracks = 7;
 // So much of a drive gives speeds.
 constexpr int64_t kTellingMs = 50'000;
 
-// Whether its car could not have stopped on that very spot.
-bool is_driving(const Fix& fix, const match::Motion& before) {
-  constexpr float kLeastSpeed = 5;
-  const float elapsed_s = static_cast<float>(fix.unix_ms - before.unix_ms()) * 1e-3F;
-  return fix.speed_m_s >= 0 ? fix.speed_m_s > kLeastSpeed
-                            : distance_m(fix.place, before.place()) > kLeastSpeed * elapsed_s;
-}
-
 }  // namespace
 
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
     : graph_(graph), matcher_(graph, lists_matches), index_(kSmallestIndex) {}
 
-void Shard::advance(Stamp now, const Senders& senders) {
-  sender_reports_.clear();
-  if (queue_.empty()) return;
+std::vector<Senders::Report> Shard::report_senders() {
   plan_jobs();
+  std::vector<Senders::Report> reports;
+  LastSent last;
+  for (size_t i = 0; i < jobs_.size(); ++i) {
+    prefetch(&ledgers_[jobs_[std::min(i + kGroup, jobs_.size() - 1)].track]);
+    prefetch_all(queue_[jobs_[std::min(i + kGroup, jobs_.size() - 1)].queued]);
+    if (i == 0 || jobs_[i].track != jobs_[i - 1].track) last = ledgers_[jobs_[i].track].last();
+    const Queued& one = queue_[jobs_[i].queued];
+    if (one.fix.unix_ms <= last.unix_ms) continue;
+    using enum LastSent::Step;
+    const LastSent::Step step = last.follow(one.fix);
+    if (one.fix.sender != 0 && !one.fix.is_backfill && (step == kMoves || step == kStopsDead))
+      reports.push_back({one.fix.sender, step == kMoves, one.taken()});
+  }
+  return reports;
+}
+
+void Shard::advance(Stamp now, const Senders& senders) {
+  if (queue_.empty()) return;
+  if (jobs_.empty()) plan_jobs();
   matcher_.start_step();
   for (size_t i = 0, last = 0; i < jobs_.size(); ++i) {
     if (i % kGroup == 0) load_ahead(i);
@@ -52,31 +61,36 @@ void Shard::advance(Stamp now, const Senders& senders) {
     Queued& one = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
+    const int64_t upload_unix_ms = queue_[jobs_[last].queued].fix.unix_ms;
     if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
+      ledgers_[track].add(one.fix, false);
       tracks_[track].times.note(one.fix.unix_ms);
-    } else if ((one.fix.sequence | one.fix.sender) != 0 && is_echo(one, track, senders)) {
-      ++output().counts.fixes;
-      ++output().counts.stale;
     } else {
-      follow(one, track, queue_[jobs_[last].queued].fix.unix_ms, now);
+      follow(one, judge(one, track, upload_unix_ms, senders), track, upload_unix_ms, now);
     }
+    if (rewind_due_ && (i + 1 == jobs_.size() || jobs_[i + 1].track != track)) follow_again(track, now);
   }
+  jobs_.clear();
 }
 
-bool Shard::is_echo(const Queued& one, uint32_t track, const Senders& senders) {
+FixLedger::Verdict Shard::judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders) {
   const Fix& fix = one.fix;
-  const Track& known = tracks_[track];
-  if (fix.unix_ms <= known.times.seen_unix_ms) return false;
-  if (fix.sequence != 0 && numbers_[track].is_restamped(fix)) return true;
-  if (fix.sender == 0 || fix.is_backfill || !known.is_on_road()) return false;
-  const match::Motion& motion = known.trace.motion();
-  const bool has_same_place = fix.place == motion.place();
-  const bool stops_dead = has_same_place && was_driving_[track];
-  was_driving_[track] = !has_same_place && is_driving(fix, motion);
-  if (stops_dead || !has_same_place)
-    sender_reports_.push_back(
-        {fix.sender, !has_same_place, std::min(one.received.date_of(fix.unix_ms), one.received.stamp)});
-  return has_same_place && senders.is_frozen(fix.sender);
+  if (!has_recalled_[track] && one.use != Use::kTracksOnly) recall(track);
+  note_clock_put_back(one, track);
+  // A repeat by a clock that has since been put right seems to have a new time.
+  if (note_clock_put_right(one, track, upload_unix_ms)) return {FixLedger::Kind::kRestamped};
+  return ledgers_[track].add(fix, fix.sender != 0 && !fix.is_backfill && senders.was_frozen(fix.sender, one.taken()));
+}
+
+void Shard::recall(uint32_t track) {
+  has_recalled_[track] = true;
+  const KnownDriver* const known = matcher_.parted(tracks_[track].driver);
+  if (known != nullptr) marks_[track].take_up(known->track.rhythm, known->times.seen_unix_ms);
+  if (const auto departed = departed_.extract(tracks_[track].driver)) {
+    ledgers_[track].go_on_from(departed.mapped());
+  } else if (known != nullptr) {
+    ledgers_[track].go_on_from(FixLedger{*known});
+  }
 }
 
 std::optional<int64_t> Shard::numbered_step_ms(const Fix& fix, uint32_t track, int64_t seen_unix_ms) const {
@@ -84,7 +98,7 @@ std::optional<int64_t> Shard::numbered_step_ms(const Fix& fix, uint32_t track, i
   constexpr double kNearM = 500;
   const int64_t step_ms = seen_unix_ms - fix.unix_ms;
   const bool is_next = fix.sequence != 0 && step_ms >= int64_t{1000} * FixTimes::kOnTimeS &&
-                       numbers_[track].comes_next(fix) && tracks_[track].is_on_road() &&
+                       ledgers_[track].numbers().comes_next(fix) && tracks_[track].is_on_road() &&
                        distance_m(fix.place, tracks_[track].trace.motion().place()) < kNearM;
   return is_next ? std::optional{step_ms} : std::nullopt;
 }
@@ -106,22 +120,19 @@ bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t uplo
   }
   if (early_ms >= kOnTimeMs) return false;
   const bool was_ahead = times.seen_unix_ms - one.received.unix_ms >= kOnTimeMs;
-  if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || times.lacks(one.fix.unix_ms)) return false;
+  if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || ledgers_[track].lacks(one.fix)) return false;
   if (!matcher_.was_put_right(tracks_[track], one.fix, one.received.unix_ms - upload_unix_ms)) return true;
   turn_back(track, one.fix, 0);
   return false;
 }
 
 void Shard::note_clock_put_back(const Queued& one, uint32_t track) {
+  const int64_t sent_unix_ms = ledgers_[track].last().unix_ms;
+  if (one.fix.unix_ms > sent_unix_ms) return marks_[track].note_new(one.fix, sent_unix_ms);
+  std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, sent_unix_ms);
+  if (!step_ms) step_ms = numbered_step_ms(one.fix, track, sent_unix_ms);
+  if (!step_ms || ledgers_[track].lacks(one.fix)) return;
   const FixTimes times = matcher_.times_of(tracks_[track], one.use);
-  if (!tracks_[track].has_recalled && one.use != Use::kTracksOnly) {
-    if (const KnownDriver* const known = matcher_.parted(one.fix.driver))
-      marks_[track].take_up(known->track.rhythm, known->times.seen_unix_ms);
-  }
-  if (one.fix.unix_ms > times.seen_unix_ms) return marks_[track].note_new(one.fix, times.seen_unix_ms);
-  std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, times.seen_unix_ms);
-  if (!step_ms) step_ms = numbered_step_ms(one.fix, track, times.seen_unix_ms);
-  if (!step_ms || times.lacks(one.fix.unix_ms)) return;
   const int64_t early_s = (one.fix.unix_ms - one.received.unix_ms) / 1000;
   marks_[track] = {};
   turn_back(track, one.fix, std::max(times.lead_s - *step_ms / 1000, early_s));
@@ -131,35 +142,74 @@ void Shard::turn_back(uint32_t track, const Fix& fix, int64_t lead_s) {
   put_back_[fix.driver] = {tracks_[track].times.seen_unix_ms, lead_s};
   matcher_.turn_back(tracks_[track], fix, lead_s);
   presences_[track].reset();
-  numbers_[track] = {};
+  ledgers_[track] = FixLedger{matcher_.parted(fix.driver)->times.seen_unix_ms};
+  rewinds_.erase(fix.driver);
+  has_rewind_[track] = false;
+  rewind_due_.reset();
 }
 
-void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now) {
+Worth Shard::leave_out() {
+  ++output().counts.fixes;
+  ++output().counts.stale;
+  return Worth::kNone;
+}
+
+void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int64_t upload_unix_ms, Stamp now) {
   auto& [fix, received, use, worth, lead_s, under_way] = one;
-  const int64_t received_unix_ms = received.unix_ms;
-  note_clock_put_back(one, track);
-  if (note_clock_put_right(one, track, upload_unix_ms)) {
-    ++output().counts.fixes;
-    ++output().counts.stale;
+  if (verdict.kind == FixLedger::Kind::kRepeat || verdict.kind == FixLedger::Kind::kRestamped) {
+    worth = leave_out();
     return;
   }
   FixTimes times = matcher_.times_of(tracks_[track], use);
-  times.note_lateness(static_cast<float>(received_unix_ms - upload_unix_ms) * 1e-3F);
-  Track& followed = tracks_[track_for(fix, track, use)];
-  const int64_t leg_ms = fix.unix_ms - followed.unix_ms();
-  followed.times.lead_s = times.lead_s;
-  worth = matcher_.follow(followed, fix, received, use, now);
-  is_halting_[&followed - tracks_.data()] = followed.is_halting;
+  times.note_lateness(static_cast<float>(received.unix_ms - upload_unix_ms) * 1e-3F);
+  const bool is_late = fix.unix_ms <= times.seen_unix_ms;
+  if (!is_late && rewind_due_) follow_again(track, now);
+  const uint32_t followed = is_late && !can_rewind(fix, verdict.gap) ? spare_track_for(fix, use) : track;
+  const int64_t leg_ms = is_late && followed == track ? 0 : fix.unix_ms - tracks_[followed].unix_ms();
+  tracks_[followed].times.lead_s = times.lead_s;
+  worth = followed != track ? matcher_.follow(tracks_[followed], fix, received, use, now)
+          : is_late         ? put_in_order(one, verdict.gap, track)
+                            : follow_latest(one, verdict.gap.length_ms() != 0, track, now);
+  if (verdict.kind == FixLedger::Kind::kLatest && tracks_[track].times.seen_unix_ms == fix.unix_ms)
+    ledgers_[track].note_believed();
+  is_halting_[followed] = tracks_[followed].is_halting;
   if (use == Use::kTracksOnly) return;
 
   std::optional<Presence>& presence = presences_[track];
   const int64_t lead_ms = int64_t{1000} * times.lead_s;
   if (!presence) presence.emplace(times.seen_unix_ms);
-  under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
+  under_way = presence->add(fix.unix_ms, received.unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
                             fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
-  if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now)) worth = Worth::kFollowed;
+  if (followed != track && follow_later_fixes(tracks_[followed], one, now)) worth = Worth::kFollowed;
   under_way.ended_after_fix_ms -= lead_ms;
   lead_s = static_cast<int16_t>(times.lead_s);
+}
+
+Worth Shard::follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now) {
+  const Fix& fix = one.fix;
+  if (one.use == Use::kTracksOnly || !(leaves_gap || has_rewind_[track]))
+    return matcher_.follow(tracks_[track], fix, one.received, one.use, now);
+  Rewind& rewind = rewinds_[fix.driver];
+  const Worth worth = rewind.follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
+  has_rewind_[track] = !rewind.is_over();
+  if (!has_rewind_[track]) rewinds_.erase(fix.driver);
+  return worth;
+}
+
+bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap) const {
+  const auto found = rewinds_.find(fix.driver);
+  return found != rewinds_.end() && found->second.reaches(fix.unix_ms, gap.from_unix_ms);
+}
+
+Worth Shard::put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track) {
+  if (gap.length_ms() <= FixLedger::kLeastGapMs || !rewinds_.at(one.fix.driver).add_late(one.fix)) return leave_out();
+  rewind_due_ = one.received;
+  return tracks_[track].has_driven_from(one.fix.place) ? Worth::kFollowed : Worth::kStill;
+}
+
+void Shard::follow_again(uint32_t track, Stamp now) {
+  rewinds_.at(tracks_[track].driver).follow_again(matcher_, tracks_[track], *std::exchange(rewind_due_, {}), now);
+  is_halting_[track] = tracks_[track].is_halting;
 }
 
 // Fixes that come one by one, newest first, each start a track. The oldest of those takes the others in order of time.
@@ -199,24 +249,28 @@ bool Shard::is_superseded(size_t job) const {
          (is_followed_by(kFixesToRebuild) && queue_[jobs_[job + kFixesToRebuild].queued].fix.speed_m_s > kFastSpeed);
 }
 
-// Fixes that come late, into a gap in a driver's track, are followed on a spare track. That may have a gap of its own.
-uint32_t Shard::track_for(const Fix& fix, uint32_t track, Use use) {
-  for (DriverHash spare = 1; spare <= kSpareTracks && matcher_.times_of(tracks_[track], use).lacks(fix.unix_ms);
-       ++spare) {
+// Fixes that come too late for a Rewind are followed on the first spare track that has not got so far.
+uint32_t Shard::spare_track_for(const Fix& fix, Use use) {
+  for (DriverHash spare = 1;; ++spare) {
     // Observations name a driver by the low 32 bits.
-    track = find_or_add(fix.driver ^ spare << 32);
+    const uint32_t track = find_or_add(fix.driver ^ spare << 32);
     was_heard_[track] = true;
+    if (spare == kSpareTracks || matcher_.times_of(tracks_[track], use).seen_unix_ms < fix.unix_ms) return track;
   }
-  return track;
 }
 
 size_t Shard::home_of(DriverHash driver) const { return mix64(driver) & (index_.size() - 1); }
 
-uint32_t Shard::find_or_add(DriverHash driver) {
+size_t Shard::slot_of(DriverHash driver) const {
   size_t slot = home_of(driver);
-  for (; index_[slot] != 0; slot = (slot + 1) & (index_.size() - 1)) {
-    if ((index_[slot] & ~kTrackMask) == driver << kTrackBits) return (index_[slot] & kTrackMask) - 1;
-  }
+  while (index_[slot] != 0 && (index_[slot] & ~kTrackMask) != driver << kTrackBits)
+    slot = (slot + 1) & (index_.size() - 1);
+  return slot;
+}
+
+uint32_t Shard::find_or_add(DriverHash driver) {
+  const size_t slot = slot_of(driver);
+  if (index_[slot] != 0) return (index_[slot] & kTrackMask) - 1;
   // A new owner meets all its drivers within seconds, so the array grows in large steps. Each move would touch fresh
   // memory, whereas room that is reserved and not used takes none.
   if (tracks_.size() == tracks_.capacity()) tracks_.reserve(8 * tracks_.size());
@@ -225,10 +279,12 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   presences_.emplace_back();
   marks_.reserve(tracks_.capacity());
   marks_.emplace_back();
-  numbers_.emplace_back();
+  ledgers_.reserve(tracks_.capacity());
+  ledgers_.emplace_back();
+  has_recalled_.push_back(false);
+  has_rewind_.push_back(false);
   was_heard_.push_back(true);
   is_halting_.push_back(false);
-  was_driving_.push_back(false);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
   index_[slot] = driver << kTrackBits | tracks_.size();
   if (2 * tracks_.size() > index_.size()) rebuild_index(2 * index_.size());
@@ -237,11 +293,8 @@ uint32_t Shard::find_or_add(DriverHash driver) {
 
 void Shard::rebuild_index(size_t capacity) {
   index_.assign(capacity, 0);
-  for (size_t track = 0; track < tracks_.size(); ++track) {
-    size_t slot = home_of(tracks_[track].driver);
-    while (index_[slot] != 0) slot = (slot + 1) & (capacity - 1);
-    index_[slot] = tracks_[track].driver << kTrackBits | (track + 1);
-  }
+  for (size_t track = 0; track < tracks_.size(); ++track)
+    index_[slot_of(tracks_[track].driver)] = tracks_[track].driver << kTrackBits | (track + 1);
 }
 
 // Orders the queue by track, which reads the tracks in the order in which they lie, and each track's fixes by time.
@@ -304,7 +357,21 @@ void Shard::load_ahead(size_t job) const {
   for (const Job& one : group(3)) {
     prefetch_all(tracks_[one.track]);
     prefetch_all(presences_[one.track]);
+    prefetch_all(ledgers_[one.track]);
     prefetch_all(queue_[one.queued]);
+  }
+}
+
+void Shard::list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
+  const size_t first = out.size();
+  matcher_.list_drivers(tracks_, marks_, now_unix_ms, out);
+  for (KnownDriver& known : out | std::views::drop(first)) {
+    const uint64_t entry = index_[slot_of(known.driver)];
+    if (const uint32_t track = (entry & kTrackMask) - 1; entry != 0 && has_recalled_[track]) {
+      known.gaps = ledgers_[track].summary(known.times.seen_unix_ms);
+    } else if (const auto departed = departed_.find(known.driver); departed != departed_.end()) {
+      known.gaps = departed->second.summary(known.times.seen_unix_ms);
+    }
   }
 }
 
@@ -345,9 +412,32 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
   });
   serializer.redacted(marks_,
                       [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
-  serializer.redacted(numbers_, [](auto& numbers) { std::ranges::for_each(numbers, &FixNumbers::forget_place); });
-  serializer(presences_, was_heard_, is_halting_, was_driving_, put_back_);
+  serializer.redacted(ledgers_, [&](HugeVector<FixLedger>& ledgers) {
+    for (size_t at = 0; at < ledgers.size(); ++at)
+      ledgers[at].forget_places(tracks_[at].may_store_fix(now) ? tracks_[at].trace.motion().place() : Coordinate{});
+  });
+  if (serializer.is_for_disk()) {
+    decltype(departed_) remembered;
+    std::ranges::copy_if(departed_, std::inserter(remembered, remembered.end()),
+                         [this](const auto& one) { return matcher_.parted(one.first) != nullptr; });
+    decltype(rewinds_) none;
+    serializer(remembered, none);
+  } else {
+    serializer(departed_, rewinds_);
+  }
+  serializer(presences_, was_heard_, has_recalled_, has_rewind_, is_halting_, put_back_);
   if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
+}
+
+void Shard::part_from(uint32_t track) {
+  rewinds_.erase(tracks_[track].driver);
+  // A spare track has no ledger.
+  if (ledgers_[track].last().unix_ms == 0) return;
+  if (!has_recalled_[track]) recall(track);
+  // A broken feed may have a new driver for each fix, and one fix gives no speed.
+  if (ledgers_[track].is_heard_once()) return;
+  ledgers_[track].forget_places();
+  departed_[tracks_[track].driver] = std::move(ledgers_[track]);
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
@@ -355,17 +445,21 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
   std::erase_if(put_back_,
                 [=](const auto& one) { return one.second.last_unix_ms < now_unix_ms + 1000 * one.second.lead_s; });
+  std::erase_if(departed_,
+                [=](const auto& one) { return one.second.last().unix_ms < now_unix_ms - FixLedger::kRememberedMs; });
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {
       presences_[kept] = presences_[track];
       marks_[kept] = marks_[track];
-      numbers_[kept] = numbers_[track];
+      if (kept != track) ledgers_[kept] = std::move(ledgers_[track]);
+      has_recalled_[kept] = has_recalled_[track];
+      has_rewind_[kept] = has_rewind_[track];
       is_halting_[kept] = is_halting_[track];
-      was_driving_[kept] = was_driving_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
       ++kept;
     } else {
+      part_from(track);
       matcher_.report_vanished(tracks_[track], now_unix_ms);
       matcher_.part_from(tracks_[track]);
     }
@@ -373,8 +467,8 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   tracks_.resize(kept);
   presences_.resize(kept);
   marks_.resize(kept);
-  numbers_.resize(kept);
-  was_driving_.resize(kept);
+  ledgers_.resize(kept);
+  for (std::vector<bool>* flags : {&has_recalled_, &has_rewind_, &is_halting_}) flags->resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }
@@ -385,8 +479,7 @@ void Shard::drop_spare_room() {
   const auto shrink = [this](auto&... lists) {
     ((lists.capacity() > tracks_.size() ? lists.shrink_to_fit() : void()), ...);
   };
-  shrink(queue_, sender_reports_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses,
-         seen.first_fixes);
+  shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
 }
 
 }  // namespace kestrel::traffic

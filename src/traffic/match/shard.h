@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
+#include "traffic/match/fix_ledger.h"
 #include "traffic/match/fix_marks.h"
-#include "traffic/match/fix_numbers.h"
 #include "traffic/match/matcher.h"
 #include "traffic/match/presence.h"
+#include "traffic/match/rewind.h"
 #include "traffic/match/senders.h"
 
 namespace kestrel::traffic {
@@ -24,6 +26,7 @@ class Shard {
       return lead_s == 0 ? received
                          : received.at(std::min(received.stamp, received.date_of(fix.unix_ms) - 1s * lead_s));
     }
+    Stamp taken() const { return std::min(received.date_of(fix.unix_ms), received.stamp); }
 
     Fix fix;
     Moment received;
@@ -39,8 +42,8 @@ class Shard {
   void add(const Fix& fix, Moment received, Use use) { queue_.push_back({fix, received, use}); }
   // Matches the queued fixes. They stay until the queue is cleared.
   void advance(Stamp now, const Senders& senders = {});
-  // What the last `advance` saw of named senders.
-  std::span<const Senders::Report> sender_reports() const { return sender_reports_; }
+  // What the queued fixes show of their named senders. Call it just before `advance`, or not at all.
+  std::vector<Senders::Report> report_senders();
   // In the order in which they were added.
   std::span<const Queued> queue() const { return queue_; }
   void clear_queue() { queue_.clear(); }
@@ -49,9 +52,7 @@ class Shard {
   // Frees what only a replay or a burst needed.
   void drop_spare_room();
 
-  void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
-    matcher_.list_drivers(tracks_, marks_, now_unix_ms, out);
-  }
+  void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const;
   // Adds the cars under way of which nothing has come for too long to follow them, though their tracks are still here.
   void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const;
   void list_halted(Stamp now, std::vector<SilentCar>& out) const;
@@ -79,12 +80,22 @@ class Shard {
   };
 
   size_t home_of(DriverHash driver) const;
+  // The slot of the index that has the driver, or else the free one where it belongs.
+  size_t slot_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
-  void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now);
-  // Whether the fix is only its driver's last one again, to which a gateway has given a new time.
-  bool is_echo(const Queued& one, uint32_t track, const Senders& senders);
+  // Decides whether a fix is new. Nothing else does.
+  FixLedger::Verdict judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders);
+  // Gives a new track's ledger and marks what is known of its driver from before.
+  void recall(uint32_t track);
+  void follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int64_t upload_unix_ms, Stamp now);
+  Worth follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now);
+  bool can_rewind(const Fix& fix, FixLedger::Gap gap) const;
+  // Gives a late fix to its driver's Rewind, which `follow_again` then runs.
+  Worth put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track);
+  void follow_again(uint32_t track, Stamp now);
+  Worth leave_out();
   // The least by which the phone's clock was put back, if the fix's number shows that.
   std::optional<int64_t> numbered_step_ms(const Fix& fix, uint32_t track, int64_t seen_unix_ms) const;
   void note_clock_put_back(const Queued& one, uint32_t track);
@@ -93,7 +104,9 @@ class Shard {
   bool note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms);
   bool follow_later_fixes(Track& oldest, const Queued& one, Stamp now);
   bool is_superseded(size_t job) const;
-  uint32_t track_for(const Fix& fix, uint32_t track, Use use);
+  uint32_t spare_track_for(const Fix& fix, Use use);
+  // Keeps the ledger of a track that is to be dropped.
+  void part_from(uint32_t track);
   void rebuild_index(size_t capacity);
   void plan_jobs();
   void load_ahead(size_t job) const;
@@ -103,7 +116,8 @@ class Shard {
   HugeVector<Queued> queue_;
   std::vector<Job> jobs_;
   std::vector<Job> sort_space_;
-  std::vector<Senders::Report> sender_reports_;
+  // If the driver in hand has late fixes that wait for its Rewind, this is when the last of them came.
+  std::optional<Moment> rewind_due_;
 
   // Open addressing. An entry is a driver's hash above its track's number plus one, and 0 is free.
   HugeVector<uint64_t> index_;
@@ -111,12 +125,15 @@ class Shard {
   // These have one entry for each track.
   HugeVector<std::optional<Presence>> presences_;
   HugeVector<FixMarks> marks_;
-  std::vector<FixNumbers> numbers_;
+  HugeVector<FixLedger> ledgers_;
+  std::vector<bool> has_recalled_;
+  std::vector<bool> has_rewind_;
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
-  // Whether the car was driving at its latest fix from a named sender.
-  std::vector<bool> was_driving_;
+  std::unordered_map<DriverHash, Rewind> rewinds_;
+  // These are the ledgers of the drivers who have no track. A disk gets only those that the matcher remembers too.
+  std::unordered_map<DriverHash, FixLedger> departed_;
   // Each is kept until the driver's new clock has reached the old one's last time.
   std::map<DriverHash, PutBack> put_back_;
 };

@@ -1,0 +1,123 @@
+#include "traffic/match/rewind.h"
+
+#include <algorithm>
+#include <span>
+
+#include "traffic/match/fix_ledger.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// Fixes that are closer together are not all followed again, which bounds the work for each second of driving.
+constexpr int64_t kLeastLegMs = 3500;
+constexpr size_t kUsualFixes = Rewind::kReachMs / 4000 + 2;
+
+int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
+
+}  // namespace
+
+Worth Rewind::follow(Matcher& matcher, Track& track, const Fix& fix, bool leaves_gap, Moment received, Stamp now) {
+  const bool starts = !track.is_on_road() || !track.has_recalled || !track.trace.reaches(fix.unix_ms);
+  if (leaves_gap) {
+    if (starts) *this = {};
+    has_start_ |= starts;
+    if (!starts) saved_.push_back(track);
+    gap_until_unix_ms_ = fix.unix_ms;
+  }
+  const Worth worth = follow_once(matcher, track, fix, received, now, 0);
+  if (fixes_.empty()) {
+    had_driven_ = track.holds.has_driven();
+    fixes_.reserve(kUsualFixes);
+    reported_.reserve(2 * kUsualFixes);
+  }
+  fixes_.push_back({fix});
+  if (!saved_.empty()) drop_old();
+  return worth;
+}
+
+void Rewind::drop_old() {
+  const int64_t oldest_unix_ms = fixes_.back().fix.unix_ms - kReachMs;
+  const auto is_old = [=](const Track& track) { return time_of(track) <= oldest_unix_ms; };
+  const auto later = std::ranges::find_if_not(saved_, is_old);
+  if (later == saved_.begin()) return;
+  saved_.erase(saved_.begin(), later - 1);
+  has_start_ = false;
+  const int64_t first_unix_ms = time_of(saved_.front());
+  std::erase_if(fixes_, [=](const Kept& kept) { return kept.fix.unix_ms <= first_unix_ms; });
+  std::erase_if(reported_, [=](const Reported& one) { return one.unix_ms <= first_unix_ms; });
+}
+
+bool Rewind::reaches(int64_t unix_ms, int64_t before_unix_ms) const {
+  if (fixes_.empty() || unix_ms < fixes_.back().fix.unix_ms - kReachMs) return false;
+  if (!has_start_) return !saved_.empty() && before_unix_ms >= time_of(saved_.front());
+  return before_unix_ms >= fixes_.front().fix.unix_ms || unix_ms - before_unix_ms > FixLedger::kLongestLegMs;
+}
+
+bool Rewind::add_late(const Fix& fix) {
+  const auto time_in = [](const Kept& kept) { return kept.fix.unix_ms; };
+  const auto next = std::ranges::lower_bound(fixes_, fix.unix_ms - kLeastLegMs, {}, time_in);
+  if (next == fixes_.end() || next->fix.unix_ms < fix.unix_ms + kLeastLegMs) return false;
+  fixes_.insert(next, {fix, true});
+  return true;
+}
+
+void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp now) {
+  const auto first_late = std::ranges::find_if(fixes_, &Kept::is_late);
+  if (first_late == fixes_.end()) return;
+  std::erase_if(saved_, [&](const Track& one) { return time_of(one) >= first_late->fix.unix_ms; });
+  const Track before = std::exchange(track, saved_.empty() ? Track{.driver = track.driver} : saved_.back());
+  track.has_recalled = true;
+  track.times.lead_s = before.times.lead_s;
+  if (saved_.empty()) track.trace.set_trust(before.trace.trust());
+
+  Matcher::Output& out = matcher.output();
+  const size_t known = reported_.size();
+  const size_t first_fixes = out.observations.first_fixes.size();
+  for (Kept& kept : fixes_) {
+    const int64_t leg_ms = kept.fix.unix_ms - time_of(track);
+    const bool is_late = std::exchange(kept.is_late, false);
+    if (!is_late && leg_ms < (&kept == &fixes_.back() ? 1 : kLeastLegMs)) continue;
+    const bool is_first = time_of(track) == 0;
+    if (!is_first && leg_ms > FixLedger::kLongestLegMs && (saved_.empty() || time_of(saved_.back()) < time_of(track)))
+      saved_.push_back(track);
+    const auto [counts, listed] = std::pair{out.counts, out.matches.size()};
+    // A fix that overtook others looks like a jump of its clock, which they now disprove.
+    track.clock = {};
+    follow_once(matcher, track, kept.fix, received, now, known);
+    if (is_first && had_driven_) track.holds.resume(true);
+    if (is_late) continue;
+    // It was counted and listed when it came.
+    out.counts = counts;
+    out.matches.resize(listed);
+  }
+  out.observations.first_fixes.resize(first_fixes);
+  // These two tell how the fixes came, and not how the car went.
+  track.clock = before.clock;
+  if (has_start_) track.times = before.times;
+}
+
+Worth Rewind::follow_once(Matcher& matcher, Track& track, const Fix& fix, Moment received, Stamp now, size_t known) {
+  Observations& seen = matcher.output().observations;
+  const auto [passages, passes, losses] = std::array{seen.passages.size(), seen.passes.size(), seen.losses.size()};
+  const Worth worth = matcher.follow(track, fix, received, Use::kEvidence, now);
+  const auto keep_new = [&](auto& reports, size_t first, bool is_pass) {
+    const auto is_known = [&](const auto& report) {
+      return std::ranges::any_of(std::span{reported_}.first(known), [&](const Reported& one) {
+        return one.segment == report.segment && one.is_pass == is_pass;
+      });
+    };
+    if (known != 0)
+      reports.erase(std::remove_if(reports.begin() + static_cast<ptrdiff_t>(first), reports.end(), is_known),
+                    reports.end());
+    for (const auto& report : std::span{reports}.subspan(first))
+      reported_.push_back({report.segment, is_pass, fix.unix_ms});
+  };
+  keep_new(seen.passages, passages, false);
+  keep_new(seen.passes, passes, true);
+  // A loss is a state, which only a later one replaces. Spells passes over the holds that it has had.
+  if (fix.unix_ms < loss_unix_ms_) seen.losses.resize(losses);
+  if (seen.losses.size() != losses) loss_unix_ms_ = fix.unix_ms;
+  return worth;
+}
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "traffic/match/matcher.h"
+
+namespace kestrel::traffic {
+
+// Lets one driver's track take fixes that later ones have overtaken, though no fix waits. It begins where the track
+// passes over a gap, and keeps the track as it was before, with the fixes since. When late fixes fall into the gap, it
+// follows them all again in order of time. So the track ends up as if they had come in order.
+//
+// What the track has reported stands, and is not reported again. Only a driver with a gap in its last kReachMs has a
+// Rewind. It holds places, so it is never stored on a disk.
+class Rewind {
+ public:
+  // A late fix may lie this far behind its driver's latest.
+  static constexpr int64_t kReachMs = match::kLongestMoveMs;
+
+  // Follows a fix that is later than the track's last, as Matcher::follow does.
+  Worth follow(Matcher& matcher, Track& track, const Fix& fix, bool leaves_gap, Moment received, Stamp now);
+  // Whether a late fix belongs here, given when the driver's fix before it was taken. A backlog that began earlier does
+  // not.
+  bool reaches(int64_t unix_ms, int64_t before_unix_ms) const;
+  // Keeps such a fix for `follow_again`, unless it is too near to a known one to add anything.
+  bool add_late(const Fix& fix);
+  // Brings the track up to date with those fixes, if there are any.
+  void follow_again(Matcher& matcher, Track& track, Moment received, Stamp now);
+  // Whether no late fix can reach its latest gap any more.
+  bool is_over() const { return fixes_.empty() || fixes_.back().fix.unix_ms - gap_until_unix_ms_ > kReachMs; }
+
+  void serialize(auto& serializer) {
+    serializer(saved_, fixes_, reported_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_);
+  }
+
+ private:
+  struct Kept {
+    Fix fix;
+    // Whether it has yet to be followed.
+    bool is_late = false;
+  };
+  // The track reported a passage or a pass of that segment at that time.
+  struct Reported {
+    SegmentId segment;
+    bool is_pass = false;
+    int64_t unix_ms = 0;
+  };
+
+  // Follows a fix, and takes out of the matcher's output what is in the first `known` reports.
+  Worth follow_once(Matcher& matcher, Track& track, const Fix& fix, Moment received, Stamp now, size_t known);
+  void drop_old();
+
+  // The track as it was before each gap, and the fixes since the first of those. Both are in order of time.
+  std::vector<Track> saved_;
+  std::vector<Kept> fixes_;
+  std::vector<Reported> reported_;
+  int64_t gap_until_unix_ms_ = 0;
+  // When the track last reported its loss.
+  int64_t loss_unix_ms_ = 0;
+  // Whether the fixes go back to the start of the track, and whether its car was then known to have driven.
+  bool has_start_ = false;
+  bool had_driven_ = false;
+};
+
+}  // namespace kestrel::traffic

@@ -1,0 +1,163 @@
+// Each distinct fix counts once. Every scene is fed twice: once in order, and once shuffled, cut or repeated.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "traffic/match/fix_ledger.h"
+#include "traffic/seeds.h"
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+double second_of(const Fix& fix) { return static_cast<double>(fix.unix_ms - Scene::kStartUnixMs) / 1000; }
+
+void resend(Street& street, const std::function<double(const Fix&)>& at_s) {
+  for (const auto& [sent_s, fix] : std::exchange(street.uploads(), {})) street.upload(fix, at_s(fix));
+}
+
+TEST(FixLedger, TakesNoFixTwiceAndLeavesNoLongGapThatAFixCouldFill) {
+  for (uint64_t seed = 0; seed < seed_count(300); ++seed) {
+    Random random{seed};
+    const int64_t every_ms = std::array{1000, 4000, 15'000, 30'000}[random.below(4)];
+    std::multimap<double, Fix> arrivals;
+    Fix fix{.driver = 1, .unix_ms = Scene::kStartUnixMs, .place = {1, 1}};
+    const double held_s = random.uniform(0, 400);
+    for (; second_of(fix) < 600; fix.unix_ms += every_ms, ++fix.place.x) {
+      const bool is_held = second_of(fix) > held_s && second_of(fix) < held_s + 140;
+      const double at_s = second_of(fix) + (is_held ? 250 : 0) + random.uniform(0, 60);
+      arrivals.emplace(at_s, fix);
+      arrivals.emplace(at_s + random.uniform(0, 900), fix);
+    }
+    FixLedger ledger;
+    std::set<int64_t> taken;
+    for (const auto& [at_s, one] : arrivals) {
+      if (ledger.add(one, false).kind == FixLedger::Kind::kRepeat) continue;
+      ASSERT_TRUE(taken.insert(one.unix_ms).second) << "seed " << seed;
+    }
+    const auto is_gap = [=](int64_t one, int64_t next) { return next - one > std::max(every_ms, FixTimes::kGapMs); };
+    EXPECT_EQ(std::ranges::adjacent_find(taken, is_gap), taken.end()) << "seed " << seed;
+    EXPECT_EQ(*taken.begin(), Scene::kStartUnixMs) << "seed " << seed;
+  }
+}
+
+// A queue that ends, in which some fixes repeat the place before them.
+void add_passing_queue(Street& street, uint64_t seed) {
+  Random random{seed};
+  const Car phone{.every_s = std::array{2.0, 4.0, 10.0, 30.0}[random.below(4)], .has_sensors = random.chance(0.5)};
+  street.drive_every(random.uniform(6, 15), street.queue(900, 200, random.uniform(0, 2), 0, 300), 0, 150, phone);
+  std::map<DriverHash, Coordinate> last;
+  for (auto& [at_s, fix] : street.uploads()) {
+    const auto [before, is_first] = last.try_emplace(fix.driver, fix.place);
+    if (random.below(7) == 0) fix.place = before->second;
+    before->second = fix.place;
+  }
+  const double most_late_s = random.chance(0.5) ? 0 : random.uniform(0, 60);
+  resend(street, [&](const Fix& fix) { return second_of(fix) + random.uniform(0, most_late_s); });
+  street.add_stream({"LBA", 0, {{15}}}, 400, 4);
+}
+
+TEST(FixOrder, RepeatsChangeNoSpeedWheneverTheyCome) {
+  for (uint64_t seed = 0; seed < seed_count(30); ++seed) {
+    Street once{kMain};
+    Street twice{kMain};
+    add_passing_queue(once, seed);
+    add_passing_queue(twice, seed);
+    Random random{seed};
+    const double back_s = random.uniform(100, 1000);
+    for (const auto& [at_s, fix] : once.uploads()) {
+      if (second_of(fix) > 500) continue;
+      twice.upload(fix, second_of(fix) + back_s);
+      if (seed % 2 == 0) twice.upload(fix, at_s + random.uniform(0, 900));
+    }
+    for (int second = 5; second <= 1500; second += 5) {
+      once.run_until(second);
+      twice.run_until(second);
+      ASSERT_NEAR(once.delay_s(), twice.delay_s(), 1) << "seed " << seed << ", second " << second;
+    }
+  }
+}
+
+// Three cars drive 300 m or more, and then stand in line. The floor promises them a minute of delay.
+TEST(FixOrder, APlainJamShowsThoughItsFixesOvertakeEachOther) {
+  for (uint64_t seed = 0; seed < seed_count(150); ++seed) {
+    const auto least_delay_s = [=](bool is_shuffled) {
+      Random random{seed};
+      const Road road = random.chance(0.5) ? kMain : kSideStreet;
+      Street street{road};
+      const Car phone{.every_s = std::array{2.0, 4.0, 10.0, 14.5}[random.below(4)], .has_sensors = random.chance(0.7)};
+      const double gap_m = random.uniform(30, 60);
+      for (int car = 0; car < 3; ++car) street.drive(street.queue(560 - gap_m * car, 99, 0.0), 2 * car, phone, 420);
+      const double heard_s = 130 / road.m_s();
+      std::erase_if(street.uploads(), [=](const auto& upload) { return upload.first < heard_s; });
+      resend(street, [&](const Fix& fix) { return second_of(fix) + (is_shuffled ? random.uniform(0, 60) : 60); });
+      return street.delays(static_cast<int>(560 / road.m_s() + 220) / 5 * 5, 420).least_s;
+    };
+    ASSERT_GE(least_delay_s(false), 59.5) << "seed " << seed;
+    EXPECT_GE(least_delay_s(true), 59.5) << "seed " << seed;
+  }
+}
+
+TEST(FixOrder, AQueueCostsAsMuchThoughItsFixesOvertakeEachOther) {
+  for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
+    const auto mean_delay_s = [=](bool is_shuffled) {
+      Random random{seed};
+      Street street{kMain};
+      const Car phone{.every_s = std::array{2.0, 4.0, 10.0, 15.0}[random.below(4)], .has_sensors = random.chance(0.7)};
+      const double m_s = std::array{0.7, 1.5, 8.0, 15.0}[random.below(4)];
+      street.drive_every(random.uniform(8, 20), street.queue(800, random.uniform(100, 300), m_s), 0, 800, phone);
+      resend(street, [&](const Fix& fix) { return second_of(fix) + (is_shuffled ? random.uniform(0, 60) : 30); });
+      double sum_s = 0;
+      for (int second = 605; second <= 800; second += 5) sum_s += street.delays(second, second).most_s;
+      return sum_s / 40;
+    };
+    const double in_order_s = mean_delay_s(false);
+    EXPECT_NEAR(mean_delay_s(true), in_order_s, 10 + 0.25 * in_order_s) << "seed " << seed;
+  }
+}
+
+// Slow cars are unheard from second 100 to 240. Those fixes come at second 320, whatever other gaps there were since.
+TEST(FixOrder, ABacklogCountsOnceWhateverGapsCameAfterIt) {
+  for (uint64_t seed = 0; seed < seed_count(12); ++seed) {
+    const auto delay_s = [=](int uploads, bool fails_again) {
+      Street street{kMain, {.block_m = 600}};
+      const Car phone{.every_s = seed % 3 == 0 ? 30.0 : 4.0};
+      street.drive_every(3, street.queue(1200, 600, 6), 25, 55, phone);
+      street.add_stream({"LBA", 0, {{15}}}, 100, 4);
+      for (const auto& [at_s, fix] : std::exchange(street.uploads(), {})) {
+        const bool is_held = (at_s > 100 && at_s < 240) || (fails_again && at_s > 250 && at_s < 280);
+        if (!is_held || fix.driver > 1010) street.upload(fix, at_s);
+        for (int upload = 0; is_held && upload < uploads; ++upload) street.upload(fix, 320 + 20 * upload);
+      }
+      for (const int second : {310, 330}) {
+        street.run_until(second);
+        if (seed % 4 == 1) street.take_over();
+        if (seed % 4 == 2) street.take_over_exactly();
+      }
+      return street.delays(345, 345).most_s;
+    };
+    EXPECT_GT(delay_s(1, true), delay_s(0, true) + 20) << "seed " << seed;
+    EXPECT_NEAR(delay_s(1, true), delay_s(1, false), 10) << "seed " << seed;
+    EXPECT_NEAR(delay_s(2, true), delay_s(1, true), 1) << "seed " << seed;
+  }
+}
+
+TEST(FixOrder, WaitsAtLightsCountByTheirAgeAndOnlyOnce) {
+  const auto wait_s = [](std::vector<double> uploads_s) {
+    Street street{kMain, {.has_lights = true}};
+    street.drive_past_signal(60, 40, 12, 200);
+    for (const auto& [at_s, fix] : std::exchange(street.uploads(), {})) {
+      for (const double upload_s : uploads_s) street.upload(fix, std::max(at_s, upload_s));
+    }
+    street.add_stream({"LBA", 0, {{15}}}, 600, 4);
+    street.run_until(2400);
+    return std::pair{street.wait_s("FG"), street.delay_s()};
+  };
+  ASSERT_GT(wait_s({0}).first, 10);
+  EXPECT_NEAR(wait_s({1300}).first, wait_s({0}).first, 2);
+  EXPECT_EQ(wait_s({0, 1300, 2300}), wait_s({0}));
+  EXPECT_EQ(wait_s({1300, 2300}), wait_s({1300}));
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
