@@ -35,6 +35,9 @@ The test has three standing cars, whose fixes are each 0 to 60 s late.
 
 At first every repeated place left its time open for other places. That delayed noticing a clock that was put back into a time when its car was parked. Now only repeats that the matcher did not believe do so.
 
+The 17th byte was also given to `MapTraffic`, which the tools and some tests use. Moving places by centimetres changed which jams are matched to a wrong road: of 1,142 at roundabouts and frontage roads, seed 78 was then missed and seed 920 no longer,
+so four either way. Seed 78 is among those that the test runs. The tools do without the byte, so they do not show its gain for steady receivers.
+
 ## The cost
 
 Callgrind, on the probes of `bench/counts`: 10,692 instructions a probe became 11,373, which is 6.4% more, and simulated misses rose by 12%. That includes the dates of [old queues](old-queues.md).

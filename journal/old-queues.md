@@ -30,6 +30,8 @@ All five are on a motorway. The likely rest is cars that braked for the queue, w
 
 `kestrel score` on Porto with 6,000 drivers and seed 11, one run each before and after the first step: the median error of trips went from 5.02% to 4.99%, and that of pickups from 5.61% to 5.50%. False jams did not change.
 
+`Evaluation.SkipsIdleYears` asked that five cars' speeds stand for six hours in a quiet place, where no answer is marked for them. It now asks for free flow.
+
 ## What stays
 
 The time lost in a queue that only one car saw is still shared out as a wait, over half an hour, in regions whose probes are thin. A second car on that road takes it back.

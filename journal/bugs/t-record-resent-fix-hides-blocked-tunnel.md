@@ -6,7 +6,7 @@
 
 **Cause.** A repeat moved on the time from which its driver counts as silent.
 
-**Fix.** A repeat now reaches nothing beyond the ledger and the marks.
+**Fix.** A repeat now reaches nothing beyond the ledger and the marks. Nor is an old reading with a new time a sign of life, if the matcher leaves it out.
 
 **Test.** `Tunnels.OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain`.
 

@@ -47,17 +47,12 @@ void MapTraffic::restart_from_seals(int64_t now_unix_ms) {
 void MapTraffic::advance(std::span<const Fix> fixes, int64_t now_unix_ms, Use use) {
   now_unix_ms_ = now_unix_ms;
   IdVector<RegionId, std::string> parts(regions_.size());
-  IdVector<RegionId, std::string> fine_bytes(regions_.size());
   for (const Fix& fix : fixes) {
-    for (const RegionId region : map_.region_grid().near(fix.place)) {
-      pack_fix(fix, now_unix_ms, parts[region]);
-      fine_bytes[region].push_back(static_cast<char>(fine_byte_of(fix.place)));
-    }
+    for (const RegionId region : map_.region_grid().near(fix.place)) pack_fix(fix, now_unix_ms, parts[region]);
   }
   tbb::parallel_for(size_t{0}, regions_.size(), [&](size_t index) {
     const RegionId region{index};
     std::vector<Fix> stored;
-    declare({.fine_bytes = fine_bytes[region]}, parts[region]);
     if (!parts[region].empty()) value_or_fail(unpack_fixes(parts[region], stored));
     regions_[region].add(stored, now_unix_ms, use);
     regions_[region].advance(now_unix_ms);

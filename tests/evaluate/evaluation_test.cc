@@ -79,7 +79,6 @@ TEST(Evaluation, SkipsIdleYears) {
   const test::Town town{"A-B-C-D-E-F-G"};
   const Plane plane{town.place('A')};
   constexpr int64_t kCenturyMs = 100 * 365 * 86'400'000LL;
-  // A lone car's pace is drawn 6% towards free flow.
   constexpr size_t kCarsAtOnce = 5;
   std::vector<Trip> trips(100);
   for (size_t index = 0; index < trips.size(); ++index) {
@@ -93,7 +92,7 @@ TEST(Evaluation, SkipsIdleYears) {
   const pb::Evaluation result = evaluate(town.map(), trips, {.progress = show});
   EXPECT_EQ(shown, (decltype(shown){{"tracing", 1}, {"replaying", 1}}));
   EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
-  EXPECT_NEAR(result.live().median_signed(), 0, 0.05) << "the last speeds stand while there is no feed";
+  EXPECT_NEAR(result.live().median_signed(), -0.5, 0.01) << "a few cars' speeds must not stand for hours";
 }
 
 }  // namespace

@@ -45,19 +45,23 @@ class Tunnel : public Street {
 };
 
 TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {
-  const auto delay_s = [](bool repeats) {
+  const auto delay_s = [](bool repeats, int64_t restamp_ms = 0) {
     Tunnel tunnel{kMain};
     for (int start_s = 0; start_s < 700; start_s += 12) tunnel.drive_through(tunnel.queue(1000, 99, 0.0, 300), start_s);
     std::map<DriverHash, std::pair<double, Fix>> last;
     for (const auto& [at_s, fix] : tunnel.uploads()) last[fix.driver] = {at_s, fix};
     for (const auto& [driver, upload] : last) {
-      for (int later_s = 4; repeats && later_s < 500; later_s += 4)
-        tunnel.upload(upload.second, upload.first + later_s);
+      Fix fix = upload.second;
+      for (int later_s = 4; repeats && later_s < 500; later_s += 4) {
+        fix.unix_ms += restamp_ms;
+        tunnel.upload(fix, upload.first + later_s);
+      }
     }
     return tunnel.delays(610, 700).least_s;
   };
   ASSERT_GT(delay_s(false), 200);
   EXPECT_NEAR(delay_s(true), delay_s(false), 10);
+  EXPECT_NEAR(delay_s(true, 4000), delay_s(false), 10);
 }
 
 TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {

@@ -23,7 +23,7 @@ constexpr int64_t kSpeedsLastMs = 5000;
 constexpr int64_t kLongestGapMs = 60'000;
 // A longer time with no trip is cut to this, by when no evidence is left to fade.
 constexpr int64_t kLongestIdleMs = 6 * 3'600'000;
-// After so long with no fix, every jam has ended, and the last ordinary speeds stand.
+// After so long with no fix, every jam has ended, and ordinary speeds stand or have faded.
 constexpr int64_t kSettlesWithinMs = 12 * 60'000;
 constexpr int64_t kShortestTripMs = 60'000;
 constexpr double kShortestTripM = 300;

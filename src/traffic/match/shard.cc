@@ -170,8 +170,9 @@ void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int6
   worth = followed != track ? matcher_.follow(tracks_[followed], fix, received, use, now)
           : is_late         ? put_in_order(one, verdict.gap, track)
                             : follow_latest(one, verdict.gap.length_ms() != 0, track, now);
-  if (verdict.kind == FixLedger::Kind::kLatest && tracks_[track].times.seen_unix_ms == fix.unix_ms)
-    ledgers_[track].note_believed();
+  // The matcher leaves out an old reading that has a new time, and then it is no sign of life either.
+  if (!is_late && tracks_[track].times.seen_unix_ms < fix.unix_ms) return;
+  if (verdict.kind == FixLedger::Kind::kLatest) ledgers_[track].note_believed();
   is_halting_[followed] = tracks_[followed].is_halting;
   if (use == Use::kTracksOnly) return;
 
