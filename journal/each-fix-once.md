@@ -40,7 +40,7 @@ so four either way. Seed 78 is among those that the test runs. The tools do with
 
 ## The cost
 
-Callgrind, on the probes of `bench/counts`: 10,692 instructions a probe became 11,373, which is 6.4% more, and simulated misses rose by 12%. That includes the dates of [old queues](old-queues.md).
+Callgrind, on the probes of `bench/counts`: 10,692 instructions a probe became 11,310, which is 5.8% more, and its simulated misses went from 73.9 to 86.4. That includes the dates of [old queues](old-queues.md).
 All of that benchmark's drivers are in their first 75 s, so each has a `Rewind`, and it makes a summary every 5 s.
 
 A stored probe takes 17 bytes for 16, and each part 8 more. A driver who has left takes about 130 bytes of its owner's memory for an hour, by the sizes of the types.
