@@ -3,7 +3,7 @@
 ## The problem
 
 A duration was turned into a date when the override was set. So [slow clocks cut a closure short](bugs/vault-slow-clocks-cut-closure-short.md): one of 85 s lasted 17 s.
-An override that the calendar had ended was kept aside only until its end by the cluster's time. But that time [leaps with the calendar](bugs/vault-fast-clocks-at-restart-end-closure.md) when all ingest nodes restart, and a backup left such overrides out.
+An override that the calendar had ended was kept aside only until its end by the cluster's time. But that time [leaps with the calendar](bugs/vault-fast-clocks-at-restart-end-closure.md) when all ingest nodes restart, and [a backup left such overrides out](bugs/vault-backup-under-fast-clocks-drops-closure.md).
 The promises and their checker had been loosened to allow the first two.
 
 ## The design

@@ -3,6 +3,7 @@
 #include "snapshot/confirmed.h"
 #include "snapshot/dates.h"
 #include "snapshot/format.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
 #include "store/admin.h"
@@ -26,9 +27,10 @@ void restore_overrides(const snapshot::pb::Backup& backup, const snapshot::Calen
                        snapshot::pb::Manifest& manifest) {
   snapshot::pb::OverrideTable table = backup.overrides();
   *table.mutable_coverage() = manifest.overrides().coverage();
-  if (const auto now = calendar.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
   for (snapshot::pb::Override& entry : *table.mutable_overrides()) snapshot::note_restored(entry);
   *manifest.mutable_overrides() = std::move(table);
+  if (const auto now = calendar.bounds())
+    snapshot::time_overrides(manifest, manifest.timeline(), *now, stamp_from_ms(manifest.timeline().noted_stamp_ms()));
 }
 
 void restore_weeks(const snapshot::pb::Backup& backup, snapshot::pb::Manifest& manifest) {

@@ -3,7 +3,9 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/archive/backup.h"
 #include "snapshot/calendar.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -153,6 +155,44 @@ TEST_P(Lifetimes, NoStepOfTheClocksShortensAClosure) {
   set_clocks(0s);
   watch(200s);
   EXPECT_GT(looks_, 1000);
+}
+
+// The clocks may be wrong both when the backup is taken and when it is restored.
+TEST_P(Lifetimes, NoWrongClockKeepsAClosureOutOfABackupOrARestore) {
+  world_.run_for(15s);
+  for (int count = 0; count < 4; ++count) set_one();
+  if (GetParam() % 2 == 0) cut_power();
+  set_clocks(GetParam() % 4 == 3 ? -240s : 2h);
+  world_.run_for(15s);
+  const auto backup = value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kTakeBackup, {}));
+  snapshot::BackupWriter writer;
+  std::string state;
+  for (const uint64_t hash : snapshot::blobs_named_by(backup)) {
+    snapshot::pb::GetBlobRequest request;
+    request.set_hash(hash);
+    state +=
+        writer.add_blob(hash, value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kGetBlob, request)).blob());
+  }
+  state += writer.add(backup);
+  snapshot::BackupHead head;
+  head.add(state);
+  world_.shut_down();
+
+  // Its world begins anew, so every closure is young.
+  SimulatedCluster restored{GetParam(), 3, timers::kSnapshotPeriod, head.hash()};
+  const Duration error = below(2) == 0 ? 0h : 5h;
+  for (simulation::Machine* node : restored.ingest) node->step_calendar(error);
+  restored.world.run_for(40s);
+  snapshot::pb::RestoreRequest request;
+  request.set_map(backup.map());
+  request.set_part(writer.head() + state);
+  request.set_is_last(true);
+  for (simulation::Machine* node : restored.ingest) value_or_fail(restored.call(*node, snapshot::kRestore, request));
+  restored.world.run_for(10s);
+  for (simulation::Machine* node : restored.ingest) node->step_calendar(-error);
+  restored.world.run_for(15s);
+  for (const Timed& closure : closures_)
+    EXPECT_TRUE(restored.speed(SimulatedCluster::street(closure.block)).is_closed()) << "block " << closure.block;
 }
 
 INSTANTIATE_TEST_SUITE_P(, Lifetimes, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());

@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "snapshot/confirmed.h"
+#include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/weights/forecast.h"
 
@@ -26,10 +27,10 @@ void save_overrides(const pb::Manifest& manifest, pb::OverrideTable& table) {
   table.set_drawn(manifest.overrides().drawn());
   table.set_refused_through(manifest.overrides().refused_through());
   table.set_void_through(manifest.overrides().void_through());
-  *table.mutable_overrides() = manifest.overrides().overrides();
+  *table.mutable_overrides() = overrides_to_carry(manifest).overrides();
   for (pb::Override& entry : *table.mutable_overrides()) {
-    if (is_active(entry)) use_fit(entry, manifest.map());
-    entry.clear_end_stamp_ms();  // Another cluster has another time.
+    // One that was kept aside through a switch has only an earlier map's fit. The restore fits it from its roads.
+    if (is_active(entry) && find_fit(entry, manifest.map()) != nullptr) use_fit(entry, manifest.map());
   }
 }
 
