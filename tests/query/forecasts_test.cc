@@ -252,7 +252,7 @@ TEST_F(Forecasts, InCalmEachIsAnnouncedAndServesForAWholePeriod) {
   }
 }
 
-TEST_F(Forecasts, NoneOutlastsARestartOrAStepOfTheCalendar) {
+TEST_F(Forecasts, NoneOutlastsARestartAStepOfTheCalendarOrItsSpeedFiles) {
   const map::Map map = map::Map::open(temp_ / "grid.map");
   History history{map, 1};
   for (int round = 0; round < 3; ++round) history.publish(5s, true);
@@ -267,6 +267,7 @@ TEST_F(Forecasts, NoneOutlastsARestartOrAStepOfTheCalendar) {
   EXPECT_FALSE(
       has_one_after([&](pb::Manifest& next) { next.mutable_timeline()->set_resumed_stamp_ms(history.now_ms() + 1); }));
   EXPECT_FALSE(has_one_after([](pb::Manifest& next) { next.mutable_seals(0)->set_calendar_lead_ms(to_ms(1h)); }));
+  EXPECT_FALSE(has_one_after([](pb::Manifest& next) { next.mutable_seals(0)->add_speed_files(7); }));
 }
 
 // Manifests whose regions all lie in one place.

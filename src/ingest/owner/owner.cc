@@ -493,6 +493,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = sealed.complete_as_of}, call.exchange().arrived());
   snapshot::pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
   *seal.mutable_overrides() = request.overrides();
+  *seal.mutable_speed_files() = request.speed_files();
   if (request.previous().has_week()) *seal.mutable_week() = request.previous().week();
   seal.set_owner(shop_.node_hash);
   seal.set_fixes_per_s(shop_.throughput.fixes_per_s());

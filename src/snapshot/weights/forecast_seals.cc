@@ -46,8 +46,10 @@ pb::Seal cut_to_slots(pb::Seal seal, const std::set<store::BlobHash>& that_set_s
   return seal;
 }
 
-// An import, a reset or a loss of the week must show at once, and no age can be counted across a restart.
+// An import, a reset or a loss of the week must show at once, and no age can be counted across a restart. A seal
+// lists jams only under its own speed files, so any other file would hide them.
 bool may_stand_for(const pb::Forecast& forecast, const pb::Seal& seal, Stamp now, Stamp resumed, Stamp offered) {
+  if (!std::ranges::equal(forecast.seal().speed_files(), seal.speed_files())) return false;
   const pb::Week& then = forecast.seal().week();
   if (then.loan() != seal.week().loan() && now - offered <= kImportIsBorrowedWithin) return false;
   return now - taken_at(forecast) <= kMostForecastLag && made_at(forecast.seal()) >= resumed &&
