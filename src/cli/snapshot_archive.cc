@@ -71,8 +71,11 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
   const Result<snapshot::pb::SnapshotIds> kept = reader.kept_ids();
   if (!kept) return error_of(kept);
   // First, since the disk may be full.
-  if (options.keep_days > 0 && !kept->ids().empty())
-    archive.remove_old_days(*kept->ids().rbegin(), unix_now_ms(), options.keep_days);
+  if (options.keep_days > 0 && !kept->ids().empty()) {
+    const Result<snapshot::SnapshotPtr> newest = reader.find(*kept->ids().rbegin());
+    if (!newest) return error_of(newest);
+    archive.remove_old_days(snapshot::made_unix_ms_of((*newest)->manifest), unix_now_ms(), options.keep_days);
+  }
   std::vector<SnapshotId> missed;
   for (const SnapshotId id : kept->ids()) {
     if (archive.holds(id)) continue;

@@ -117,10 +117,7 @@ Result<> check_is_near(int64_t asked_ms, bool is_departure, const snapshot::pb::
   const auto is_near = [&](int64_t now_ms) {
     return asked_ms >= now_ms - to_ms(kFurthestBack) && asked_ms <= now_ms + to_ms(kFurthestAhead);
   };
-  if (asked_ms == 0 || is_near(unix_now_ms())) return {};
-  int64_t sealed_ms = 0;
-  for (const snapshot::pb::Seal& seal : manifest.seals()) sealed_ms = std::max(sealed_ms, seal.made_unix_ms());
-  if (is_near(sealed_ms)) return {};
+  if (asked_ms == 0 || is_near(unix_now_ms()) || is_near(snapshot::made_unix_ms_of(manifest))) return {};
   return wrong_time(asked_ms, is_departure, unix_now_ms());
 }
 

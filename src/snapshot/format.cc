@@ -135,10 +135,15 @@ Result<> check_map(const pb::Manifest& manifest, const std::string& map_id) {
                manifest.map(), map_id);
 }
 
+int64_t calendar_for_reply(const Snapshot& snapshot, Instant request_arrived) {
+  return snapshot.calendar_offset_ms ? to_ms(request_arrived.time_since_epoch()) + *snapshot.calendar_offset_ms : 0;
+}
+
 pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived) {
   pb::SnapshotReply reply;
   *reply.mutable_manifest() = snapshot.manifest;
   for (const Freshness& region : snapshot.freshness) *reply.add_ages() = to_ages(region, request_arrived);
+  reply.set_unix_ms(calendar_for_reply(snapshot, request_arrived));
   return reply;
 }
 
@@ -148,6 +153,7 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
     return error(Code::kFailedPrecondition, "snapshot {} is not of format 1 to {}", snapshot.id(), kManifestVersion);
   }
   for (const pb::Ages& ages : reply.ages()) snapshot.freshness.push_back(from_ages(ages, request_sent));
+  if (reply.unix_ms() != 0) snapshot.calendar_offset_ms = reply.unix_ms() - to_ms(request_sent.time_since_epoch());
   return snapshot;
 }
 

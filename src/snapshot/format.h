@@ -32,7 +32,7 @@ inline const map::SnapRule& snap_rule_of(const pb::Manifest& manifest) {
 // An id's low bits are its publisher's place among the ingest nodes.
 constexpr int kPublisherBits = 8;
 constexpr size_t publisher_of(SnapshotId id) { return id % (1U << kPublisherBits); }
-// The publisher's calendar, or later if that had stepped back. Good for filing, and never for an age.
+// The publisher's calendar, or later if that had stepped back. Good for finding files, and never for a date.
 constexpr int64_t rough_unix_ms_of(SnapshotId id) { return static_cast<int64_t>(id >> kPublisherBits); }
 // Above `last`, and above the ids of an earlier cluster too if the calendar is right.
 SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher);
@@ -42,6 +42,8 @@ Result<pb::Manifest> from_stored(const store::Manifest& stored);
 // Fails with `failed_precondition` unless the snapshot is of that map.
 Result<> check_map(const pb::Manifest& manifest, const std::string& map_id);
 
+// The `unix_ms` of a reply with that snapshot.
+int64_t calendar_for_reply(const Snapshot& snapshot, Instant request_arrived);
 pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived);
 Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "snapshot/format.h"
 #include "snapshot/overrides/overdue.h"
 #include "snapshot/weights/forecast_seals.h"
 
@@ -47,6 +48,18 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent) {
   if (ages.has_complete_ms()) freshness.complete_as_of = request_sent - milliseconds{ages.complete_ms()};
   if (ages.has_fixes_ms()) freshness.fixes_as_of = request_sent - milliseconds{ages.fixes_ms()};
   return freshness;
+}
+
+int64_t made_unix_ms_of(const pb::Manifest& manifest) {
+  int64_t made_ms = 0;
+  for (const pb::Seal& seal : manifest.seals()) made_ms = std::max(made_ms, seal.made_unix_ms());
+  return made_ms > 0 ? made_ms : rough_unix_ms_of(manifest.id());
+}
+
+int64_t Snapshot::unix_ms_at(Instant now, int64_t own_unix_ms) const {
+  if (!calendar_offset_ms) return std::max(own_unix_ms, made_unix_ms_of(manifest));
+  const int64_t told_ms = to_ms(now.time_since_epoch()) + *calendar_offset_ms;
+  return std::abs(own_unix_ms - told_ms) <= to_ms(500ms) ? own_unix_ms : told_ms;
 }
 
 Freshness Snapshot::freshness_of(RegionId region) const {

@@ -41,6 +41,9 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent);
 // How a seal names the node that made it.
 uint32_t owner_at(std::string_view url);
 
+// When the snapshot's newest seal was made, by the cluster's calendar. Its id can be later by any amount.
+int64_t made_unix_ms_of(const pb::Manifest& manifest);
+
 // Immutable, and safe to share between threads.
 struct Snapshot {
   SnapshotId id() const { return manifest.id(); }
@@ -52,6 +55,9 @@ struct Snapshot {
   std::optional<Instant> as_of() const;
   // How much longer than one period it may be the newest. See publishing/pace.h.
   Duration rest() const { return std::chrono::milliseconds{manifest.rest_ms()}; }
+  // The time of day by the cluster's calendar. This node's own clock may be wrong by any amount, so it counts only
+  // where it merely makes that more exact.
+  int64_t unix_ms_at(Instant now, int64_t own_unix_ms) const;
   size_t regions_sealed_by(std::string_view url) const;
   // The snapshot by whose seals and places an answer is dated, if it uses today's traffic.
   const Snapshot& dating(bool is_in_slot) const { return is_in_slot && forecasts ? *forecasts : *this; }
@@ -81,6 +87,9 @@ struct Snapshot {
   mutable IdVector<RegionId, Instant> overdue;
   // See as_of_forecasts. Null if slots go by the seals.
   std::shared_ptr<const Snapshot> forecasts;
+  // The cluster's calendar less this machine's BootClock. It travels as ages do, so time on the wire adds to it. Empty
+  // until a snapshot has come with it, which none does while the clocks disagree, or from release 0.11.0 and earlier.
+  std::optional<int64_t> calendar_offset_ms;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

@@ -221,15 +221,18 @@ class ToursInTown(TourTest):
         ingest = ",".join(node["url"] for node in self.nodes if node["role"] == "ingest")
         shifted = {"LD_PRELOAD": str(Path(KESTREL).with_name("libshifted_calendar.so"))}
         shifted["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
-        for port, hours in enumerate([-3, 24 * 400], self.port + 150):
+        for port, shift_s in enumerate([-3 * 3600, 400 * 86400, -3], self.port + 150):
             url, name = f"http://127.0.0.1:{port}", f"wrong-{port}"
             words = ["--name", name, "--map", self.map, "--data", self.folder / name, "--listen", f"127.0.0.1:{port}"]
-            env = os.environ | shifted | {"KESTREL_TEST_SHIFT_S": str(3600 * hours)}
+            env = os.environ | shifted | {"KESTREL_TEST_SHIFT_S": str(shift_s)}
             node = subprocess.Popen(command("node", "--role", "query", "--ingest", ingest, *words), env=env)
             self.addCleanup(stop, node)
             wait_for("its own copy", lambda: "kestrel_region_busy_threads{" in get(f"{url}/metrics")[1])
             wait_for("the node", lambda: get(f"{url}/ready")[0] == 200)
+            before = time.time() * 1000
             route = self.call("Route", {"points": [WEST, dwelling(EAST, 60), PICKUP]}, url)
+            # Time on the wire can only make the cluster's calendar look later.
+            self.assertLessEqual(before - 1000, int(route["departUnixMs"]))
             self.assertAlmostEqual(int(route["departUnixMs"]), time.time() * 1000, delta=10 * MINUTE)
 
     def test_errors_name_the_tours_own_points(self):

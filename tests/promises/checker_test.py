@@ -554,19 +554,10 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(Story().step(100, 111, undated=True).change("push", **FAIL).broken(), set())
         self.assertEqual(Story().step(100, 111, [90] * 3).change("push", **FAIL).broken(), {"L1"})
 
-    def test_a_tour_may_start_off_by_its_age_only_if_a_stepped_node_can_have_timed_it(self):
-        def broken(stepped, called, depart=105_000, teams="one"):
+    def test_no_nodes_clock_moves_the_start_of_a_tour(self):
+        for stepped, depart, broken in ("q0", 105_000, {"A7"}), ("i0", 105_000, {"A7"}), ("q0", 110_000, set()):
             story = Story().fault("step", 100, 130, routine=True, clocks={stepped: -5})
-            story.run["teams"] = teams
-            return story.change("tour", node=called, depart=depart).broken()
-
-        self.assertEqual(broken("q0", "q0"), set())
-        self.assertEqual(broken("q0", "q0", depart=102_000), {"A7"})
-        self.assertEqual(broken("q1", "q0"), {"A7"})
-        self.assertEqual(broken("q1", "q0", depart=110_000), set())
-        self.assertEqual(broken("i0", "i0"), {"A7"})
-        self.assertEqual(broken("q1", "i0"), set())
-        self.assertEqual(broken("q1", "q0", teams="several"), set())
+            self.assertEqual(story.change("tour", node=stepped, depart=depart).broken(), broken)
 
     def test_no_step_of_running_clocks_ends_an_override(self):
         for t0, leads in (612, (0, 600, 1200)), (612, (-600, 0, 1200)), (612, [90] * 3), (590, [-240] * 3):

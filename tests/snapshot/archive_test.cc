@@ -161,12 +161,43 @@ TEST_F(Archive, KeepsEachSnapshotsMapThroughASwitchAndARollBack) {
   }
 }
 
+// Clocks were once ahead, and ids never come back. Release 0.11.0 filed the first day's snapshots by their ids.
+TEST_F(Archive, FindsAndRemovesEachDaysSnapshotsHoweverFarTheirIdsAreAhead) {
+  const map::Map map = value_or_fail(writer_.keep_map(served_));
+  for (const Duration ahead : std::array<Duration, 4>{0h, 30h, 24h * 5, 24h * 365}) {
+    std::array<std::vector<SnapshotId>, 3> by_day;
+    SnapshotId id = 0;
+    for (size_t day = 0; day < by_day.size(); ++day) {
+      for (int round = 0; round < 3; ++round) {
+        const int64_t made_ms = kMorningMs + to_ms(24h * day + 5s * round);
+        const auto snapshot = std::make_shared<Snapshot>();
+        id = next_id(id, std::max(made_ms, kMorningMs + to_ms(ahead)), 1);
+        snapshot->manifest.set_id(id);
+        snapshot->manifest.add_seals()->set_made_unix_ms(made_ms);
+        writer_.add({{map, AllSpeeds(map.segments().size())}, snapshot});
+        by_day[day].push_back(id);
+      }
+      if (day == 0 && ahead == 24h * 5) fs::rename(folder_ / "2027-01-15", folder_ / "2027-01-20");
+    }
+    for (size_t day = 0; day < by_day.size(); ++day) {
+      EXPECT_EQ(archived_ids(folder_, fmt::format("2027-01-{}", 15 + day)), by_day[day]);
+      EXPECT_EQ(read_archived(folder_, by_day[day].back()).speeds, AllSpeeds(map.segments().size()));
+    }
+    const int64_t later_ms = kMorningMs + to_ms(72h);
+    writer_.remove_old_days(later_ms, later_ms, 1);
+    EXPECT_FALSE(writer_.holds(by_day[1].back()));
+    EXPECT_TRUE(writer_.holds(by_day[2].front()));
+    writer_.remove_old_days(later_ms + to_ms(240h), later_ms + to_ms(240h), 1);
+    EXPECT_THAT(archived_ids(folder_, ""), testing::IsEmpty());
+  }
+}
+
 TEST_F(Archive, EachDayStandsAlone) {
   const SnapshotId first = add(0h);
   const SnapshotId second = add(24h);
   const SnapshotId third = add(48h);
   std::ofstream{folder_ / "2027-01-15/notes.txt"} << "mine";
-  writer_.remove_old_days(third, rough_unix_ms_of(third), 1);
+  writer_.remove_old_days(rough_unix_ms_of(third), rough_unix_ms_of(third), 1);
   EXPECT_FALSE(writer_.holds(first));
   EXPECT_TRUE(fs::exists(folder_ / "2027-01-15/notes.txt"));
   EXPECT_EQ(read_archived(folder_, second).speeds, added_[second]);
@@ -175,8 +206,8 @@ TEST_F(Archive, EachDayStandsAlone) {
 TEST_F(Archive, KeepsItsDaysWhenOnlyOneClockSaysThatTheyAreOld) {
   const SnapshotId first = add(0h);
   const SnapshotId year_ahead = add(24h * 365);
-  writer_.remove_old_days(year_ahead, rough_unix_ms_of(first), 7);
-  writer_.remove_old_days(first, rough_unix_ms_of(year_ahead), 7);
+  writer_.remove_old_days(rough_unix_ms_of(year_ahead), rough_unix_ms_of(first), 7);
+  writer_.remove_old_days(rough_unix_ms_of(first), rough_unix_ms_of(year_ahead), 7);
   EXPECT_TRUE(writer_.holds(first));
 }
 

@@ -8,7 +8,11 @@ namespace {
 
 int64_t horizon_ms(const Staged& staged, const MetricId& metric) {
   if (!metric.slot) return 0;
-  return std::max<int64_t>(0, metric.slot->start_unix_ms - snapshot::rough_unix_ms_of(staged.id()));
+  // Below feature level 4 the id stands for the time, as on nodes of earlier releases.
+  const snapshot::pb::Manifest& manifest = staged.snapshot->manifest;
+  const int64_t made_ms =
+      snapshot::level_of(manifest) < 4 ? snapshot::rough_unix_ms_of(staged.id()) : snapshot::made_unix_ms_of(manifest);
+  return std::max<int64_t>(0, metric.slot->start_unix_ms - made_ms);
 }
 
 // Only the driving is unsure. So an arrival's range is that of all the driving before it, plus the dwells.

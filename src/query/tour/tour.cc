@@ -21,21 +21,6 @@ Solved<Out> failure_of(const auto& solved) {
   return solved ? Solved<Out>{tl::in_place, error_of(*solved)} : Solved<Out>{tl::unexpect, solved.error()};
 }
 
-// This node's clock may be wrong by any amount, and would then pick the slots of other hours. So it counts only if it
-// lies between the making of the newest seal and what that seal's age makes of the cluster's calendar.
-int64_t calendar_now_ms(const snapshot::Snapshot& snapshot, Instant now) {
-  const int64_t own_ms = unix_now_ms();
-  int64_t made_ms = 0, by_age_ms = own_ms;
-  for (const RegionId region : snapshot.freshness.ids()) {
-    const snapshot::pb::Seal& seal = snapshot.seal(region);
-    const snapshot::Freshness& freshness = snapshot.freshness[region];
-    if (seal.made_unix_ms() <= made_ms || freshness.clocks_disagree || !freshness.complete_as_of) continue;
-    made_ms = seal.made_unix_ms();
-    by_age_ms = made_ms + to_ms(now - *freshness.complete_as_of);
-  }
-  return own_ms >= made_ms && own_ms <= by_age_ms + to_ms(1s) ? own_ms : by_age_ms;
-}
-
 // The legs of one tour under one snapshot. Borrows its arguments.
 class Itinerary {
  public:
@@ -46,7 +31,7 @@ class Itinerary {
         tools_(tools),
         context_(context),
         start_ms_(request.depart_unix_ms() != 0 ? request.depart_unix_ms()
-                                                : calendar_now_ms(*staged->snapshot, tools.scope.now())) {}
+                                                : staged->snapshot->unix_ms_at(tools.scope.now(), unix_now_ms())) {}
 
   // As a request has it. A vehicle that leaves at once does so under the live metric.
   int64_t first_departure() const {

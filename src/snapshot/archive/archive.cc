@@ -33,19 +33,44 @@ constexpr const char* kClusterFile = "cluster";
 constexpr std::array<std::string_view, 4> kExtensions{".speeds", ".manifest", ".blob", ".grounds"};
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
 constexpr int kMaxChainLength = 60;
+// A restore puts ids 20 minutes ahead.
+constexpr int64_t kFarthestIdMs = to_ms(1h);
 
 std::string day_of(int64_t unix_ms) { return fmt::format("{:%F}", fmt::gmtime(unix_ms / 1000)); }
 
-fs::path snapshot_file(const fs::path& folder, SnapshotId id) {
-  return folder / day_of(rough_unix_ms_of(id)) / fmt::format("{}.speeds", id);
+// Ascending.
+std::vector<fs::path> days_in(const fs::path& folder) {
+  static const std::regex day{R"(\d{4}-\d\d-\d\d)"};
+  std::vector<fs::path> days;
+  std::error_code ignored;
+  for (const fs::path& one : fs::directory_iterator{folder, ignored}) {
+    if (std::regex_match(one.filename().string(), day)) days.push_back(one);
+  }
+  std::ranges::sort(days);
+  return days;
 }
 
-fs::path manifest_file(const fs::path& folder, SnapshotId id) {
-  return snapshot_file(folder, id).replace_extension(".manifest");
+fs::path snapshot_file(const fs::path& day, SnapshotId id) { return day / fmt::format("{}.speeds", id); }
+fs::path manifest_file(const fs::path& day, SnapshotId id) { return day / fmt::format("{}.manifest", id); }
+fs::path grounds_in(const fs::path& day, SnapshotId id) { return day / fmt::format("{}.grounds", id); }
+fs::path blob_file(const fs::path& day, store::BlobHash hash) { return day / fmt::format("{:016x}.blob", hash); }
+
+// A snapshot is filed under the day on which it was made. If its id is about right, that tells the day, so that the
+// file is found with no search, and by earlier releases too.
+fs::path day_to_file(const fs::path& folder, const pb::Manifest& manifest) {
+  const int64_t made_ms = made_unix_ms_of(manifest);
+  const int64_t id_ms = rough_unix_ms_of(manifest.id());
+  return folder / day_of(std::abs(id_ms - made_ms) <= kFarthestIdMs ? id_ms : made_ms);
 }
 
-fs::path blob_file(const fs::path& folder, SnapshotId id, store::BlobHash hash) {
-  return snapshot_file(folder, id).replace_filename(fmt::format("{:016x}.blob", hash));
+// The day's folder that has the snapshot, or else the one that its id names.
+fs::path day_with(const fs::path& folder, SnapshotId id) {
+  fs::path by_id = folder / day_of(rough_unix_ms_of(id));
+  if (fs::exists(snapshot_file(by_id, id))) return by_id;
+  const std::vector<fs::path> days = days_in(folder);
+  const auto found =
+      std::find_if(days.rbegin(), days.rend(), [id](auto& day) { return fs::exists(snapshot_file(day, id)); });
+  return found == days.rend() ? by_id : *found;
 }
 
 fs::path map_file_of(const fs::path& folder, const std::string& map_id) {
@@ -160,8 +185,8 @@ Message read_file(const fs::path& file, SnapshotId id) {
   return stored;
 }
 
-pb::ArchivedSnapshot read_snapshot(const fs::path& folder, SnapshotId id) {
-  return read_file<pb::ArchivedSnapshot>(snapshot_file(folder, id), id);
+pb::ArchivedSnapshot read_snapshot(const fs::path& day, SnapshotId id) {
+  return read_file<pb::ArchivedSnapshot>(snapshot_file(day, id), id);
 }
 
 // Empty if it cannot be read.
@@ -170,8 +195,8 @@ std::string bytes_in(const fs::path& file) {
   return {std::istreambuf_iterator<char>{in}, {}};
 }
 
-Result<store::Bytes> read_blob(const fs::path& folder, SnapshotId id, store::BlobHash hash) {
-  const fs::path file = blob_file(folder, id, hash);
+Result<store::Bytes> read_blob(const fs::path& day, store::BlobHash hash) {
+  const fs::path file = blob_file(day, hash);
   auto blob = std::make_shared<const std::string>(bytes_in(file));
   if (hash64(*blob) != hash) return error(Code::kDataLoss, "{} is missing or damaged", file.string());
   return blob;
@@ -196,20 +221,18 @@ pb::Manifest for_metrics(pb::Manifest manifest) {
 
 // The snapshot whose live speeds are those of the region's forecast, if it is in the same day's folder. Otherwise that
 // has the forecast's blobs.
-std::optional<SnapshotId> archived_origin(const fs::path& folder, const pb::Manifest& manifest, RegionId region) {
+std::optional<SnapshotId> archived_origin(const fs::path& day, const pb::Manifest& manifest, RegionId region) {
   const pb::Forecast* const forecast = forecast_of(manifest, region);
   if (forecast == nullptr) return std::nullopt;
-  const fs::path file = snapshot_file(folder, forecast->snapshot());
-  const bool is_there = file.parent_path() == snapshot_file(folder, manifest.id()).parent_path() && fs::exists(file);
-  return is_there ? std::optional{forecast->snapshot()} : std::nullopt;
+  return fs::exists(snapshot_file(day, forecast->snapshot())) ? std::optional{forecast->snapshot()} : std::nullopt;
 }
 
-std::vector<store::BlobHash> blobs_to_archive(const fs::path& folder, const pb::Manifest& manifest) {
+std::vector<store::BlobHash> blobs_to_archive(const fs::path& day, const pb::Manifest& manifest) {
   std::vector<store::BlobHash> blobs = blobs_for_metrics(manifest);
   for (int index = 0; index < manifest.forecasts_size(); ++index) {
     const pb::Forecast* const forecast = forecast_of(manifest, RegionId(index));
     if (forecast != nullptr && forecast->snapshot() != manifest.id() &&
-        !archived_origin(folder, manifest, RegionId(index))) {
+        !archived_origin(day, manifest, RegionId(index))) {
       std::ranges::copy(speed_blobs(forecast->seal()), std::back_inserter(blobs));
     }
   }
@@ -217,23 +240,54 @@ std::vector<store::BlobHash> blobs_to_archive(const fs::path& folder, const pb::
 }
 
 // Reads a snapshot's live conditions, and shows `visit` those of each snapshot that it rests on, and its own.
-Archived read_chain(const fs::path& folder, SnapshotId id, const auto& visit) {
-  std::vector<pb::ArchivedSnapshot> chain{read_snapshot(folder, id)};
+Archived read_chain(const fs::path& day, SnapshotId id, const auto& visit) {
+  std::vector<pb::ArchivedSnapshot> chain{read_snapshot(day, id)};
   // Files that were written again can make a chain longer than kMaxChainLength, and a damaged one can close it.
   while (chain.back().base() != 0 && std::ranges::count(chain, chain.back().base(), &pb::ArchivedSnapshot::id) == 0) {
-    chain.push_back(read_snapshot(folder, chain.back().base()));
+    chain.push_back(read_snapshot(day, chain.back().base()));
   }
 
-  Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
+  Archived archived{free_flow(map::Map::open(map_file_of(day.parent_path(), chain.front().map()))),
+                    chain.front().overrides()};
   archived.rule = &map::snap_rule_of(std::max(chain.front().version(), 1U));
-  archived.grounds = bytes_in(grounds_file(folder, id));
+  archived.grounds = bytes_in(grounds_in(day, id));
   for (; !chain.empty(); chain.pop_back()) {
     if (!apply(chain.back(), archived)) {
-      fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
+      fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(day, chain.back().id()).string());
     }
     visit(chain.back().id(), archived);
   }
   return archived;
+}
+
+int64_t made_in(const fs::path& day, SnapshotId id) {
+  // The first archives have no manifests.
+  const fs::path file = manifest_file(day, id);
+  return fs::exists(file) ? made_unix_ms_of(read_file<pb::Manifest>(file, id)) : rough_unix_ms_of(id);
+}
+
+// Ascending.
+std::vector<SnapshotId> ids_in(const fs::path& day) {
+  std::vector<SnapshotId> ids;
+  for (const fs::path& file : fs::directory_iterator{day}) {
+    const SnapshotId id = std::strtoull(file.stem().c_str(), nullptr, 10);
+    if (file == snapshot_file(day, id)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+// Releases up to 0.11.0 filed every snapshot by its id, so a later day's folder can hold long stretches of earlier
+// days. A sample shows whether it does. A damaged file of another day must not stop the export of this one.
+bool holds_earlier_days(const fs::path& day, std::span<const SnapshotId> ids) {
+  for (auto index = std::ssize(ids) - 1; index >= 0; index -= kMaxChainLength) {
+    try {
+      if (day_of(made_in(day, ids[index]) + kFarthestIdMs) < day.filename().string()) return true;
+    } catch (const Failure& damaged) {
+      spdlog::warn("{}", damaged.what());
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -264,15 +318,15 @@ void ArchiveWriter::note_cluster(uint64_t id) const {
   fs::permissions(folder_ / kClusterFile, fs::perms::owner_read | fs::perms::owner_write);
 }
 
-bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }
+bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(day_with(folder_, id), id)); }
 
 size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   const Snapshot& snapshot = *whole.snapshot;
   whole.waits.resize(whole.speeds.size());
-  const fs::path file = snapshot_file(folder_, snapshot.id());
+  const fs::path day = day_to_file(folder_, snapshot.manifest);
   // A later snapshot is no base: if this one's file was removed and is being written again, that one may rest on it.
   if (chain_length_ == kMaxChainLength || last_id_ >= snapshot.id() || last_.map.id() != whole.map.id() ||
-      !holds(last_id_) || snapshot_file(folder_, last_id_).parent_path() != file.parent_path()) {
+      !fs::exists(snapshot_file(day, last_id_))) {
     last_id_ = 0;
     last_ = free_flow(whole.map);
     chain_length_ = 0;
@@ -293,11 +347,11 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   }
   stored.set_rules_hash(rules_hash_of(whole));
   *stored.mutable_overrides() = list_overrides(snapshot);
-  write_file(manifest_file(folder_, snapshot.id()), with_checksum(for_metrics(snapshot.manifest).SerializeAsString()));
-  for (const store::BlobHash hash : blobs_to_archive(folder_, snapshot.manifest)) {
-    const fs::path copy = blob_file(folder_, snapshot.id(), hash);
+  write_file(manifest_file(day, snapshot.id()), with_checksum(for_metrics(snapshot.manifest).SerializeAsString()));
+  for (const store::BlobHash hash : blobs_to_archive(day, snapshot.manifest)) {
+    const fs::path copy = blob_file(day, hash);
     // Weeks are large, so a copy is read back only once for each chain.
-    if (chain_length_ == 0 ? read_blob(folder_, snapshot.id(), hash).has_value() : fs::exists(copy)) continue;
+    if (chain_length_ == 0 ? read_blob(day, hash).has_value() : fs::exists(copy)) continue;
     const Result<store::Bytes> blob = whole.blobs(hash);
     if (!blob && blob.error().code == Code::kNotFound) {
       spdlog::warn("departures under snapshot {} cannot be explained: {}", snapshot.id(), blob.error().message);
@@ -305,8 +359,8 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
       write_file(copy, *value_or_fail(blob));
     }
   }
-  if (!grounds.empty()) write_file(grounds_file(folder_, snapshot.id()), grounds);
-  write_file(file, with_checksum(stored.SerializeAsString()));
+  if (!grounds.empty()) write_file(grounds_in(day, snapshot.id()), grounds);
+  write_file(snapshot_file(day, snapshot.id()), with_checksum(stored.SerializeAsString()));
 
   last_id_ = snapshot.id();
   last_ = std::move(whole);
@@ -314,12 +368,10 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   return kChecksumBytes + stored.ByteSizeLong() + grounds.size();
 }
 
-void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const {
-  const std::string first_kept = day_of(std::min(rough_unix_ms_of(newest), now_unix_ms) - days * to_ms(24h));
-  const std::regex day{R"(\d{4}-\d\d-\d\d)"};
-  for (const fs::path& folder : std::vector<fs::path>{fs::directory_iterator{folder_}, {}}) {
-    const std::string name = folder.filename();
-    if (!std::regex_match(name, day) || name >= first_kept) continue;
+void ArchiveWriter::remove_old_days(int64_t newest_unix_ms, int64_t now_unix_ms, int days) const {
+  const std::string first_kept = day_of(std::min(newest_unix_ms, now_unix_ms) - days * to_ms(24h));
+  for (const fs::path& folder : days_in(folder_)) {
+    if (folder.filename().string() >= first_kept) continue;
     DraftFile::remove_abandoned(folder);
     // Whatever else a user has put there stays.
     for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
@@ -329,46 +381,36 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
   }
 }
 
-int64_t made_unix_ms_of(const pb::Manifest& manifest) {
-  int64_t made = 0;
-  for (const pb::Seal& seal : manifest.seals()) made = std::max(made, seal.made_unix_ms());
-  return made > 0 ? made : rough_unix_ms_of(manifest.id());
-}
-
-int64_t made_unix_ms_of(const fs::path& folder, SnapshotId id) {
-  // The first archives have no manifests.
-  const fs::path file = manifest_file(folder, id);
-  return fs::exists(file) ? made_unix_ms_of(read_file<pb::Manifest>(file, id)) : rough_unix_ms_of(id);
-}
+int64_t made_unix_ms_of(const fs::path& folder, SnapshotId id) { return made_in(day_with(folder, id), id); }
 
 std::vector<SnapshotId> archived_ids(const fs::path& folder, std::string_view day) {
-  const auto is_of_day = [&](SnapshotId id) {
-    const int64_t filed_ms = rough_unix_ms_of(id);
-    return day >= day_of(filed_ms - to_ms(24h)) && day <= day_of(filed_ms + to_ms(1h)) &&
-           day == day_of(made_unix_ms_of(folder, id));
-  };
-  std::vector<SnapshotId> ids;
-  for (const fs::path& file :
-       fs::recursive_directory_iterator{folder, fs::directory_options::follow_directory_symlink}) {
-    const SnapshotId id = std::strtoull(file.stem().c_str(), nullptr, 10);
-    if (file == snapshot_file(folder, id) && (day.empty() || is_of_day(id))) ids.push_back(id);
+  if (!fs::is_directory(folder)) fail(Code::kInvalidArgument, "{} is not a folder", folder.string());
+  std::vector<SnapshotId> found;
+  for (const fs::path& filed : days_in(folder)) {
+    const std::vector<SnapshotId> ids = ids_in(filed);
+    const bool is_mixed = !day.empty() && filed.filename().string() > day && holds_earlier_days(filed, ids);
+    std::ranges::copy_if(ids, std::back_inserter(found), [&](SnapshotId id) {
+      const int64_t id_ms = rough_unix_ms_of(id);
+      const bool may_be_of_day = is_mixed || filed.filename() == day || day_of(id_ms - kFarthestIdMs) == day ||
+                                 day_of(id_ms + kFarthestIdMs) == day;
+      return day.empty() || (may_be_of_day && day_of(made_in(filed, id)) == day);
+    });
   }
-  std::ranges::sort(ids);
-  return ids;
+  std::ranges::sort(found);
+  return found;
 }
 
-fs::path grounds_file(const fs::path& folder, SnapshotId id) {
-  return snapshot_file(folder, id).replace_extension(".grounds");
-}
+fs::path grounds_file(const fs::path& folder, SnapshotId id) { return grounds_in(day_with(folder, id), id); }
 
 Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& metric) {
-  if (metric.has_live_costs()) return read_chain(folder, id, [](SnapshotId, const Conditions&) {});
+  const fs::path day = day_with(folder, id);
+  if (metric.has_live_costs()) return read_chain(day, id, [](SnapshotId, const Conditions&) {});
   // A snapshot that is missing is named before its manifest.
-  read_snapshot(folder, id);
-  const auto manifest = read_file<pb::Manifest>(manifest_file(folder, id), id);
+  read_snapshot(day, id);
+  const auto manifest = read_file<pb::Manifest>(manifest_file(day, id), id);
   std::multimap<SnapshotId, RegionId> wanted;
   for (int index = 0; index < manifest.seals_size(); ++index) {
-    const std::optional<SnapshotId> origin = archived_origin(folder, manifest, RegionId(index));
+    const std::optional<SnapshotId> origin = archived_origin(day, manifest, RegionId(index));
     if (origin && lags_behind_seal(manifest, RegionId(index), metric)) wanted.emplace(*origin, RegionId(index));
   }
   KnownSpeeds known;
@@ -379,11 +421,11 @@ Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& me
                              {then.waits.begin() + own.first.value, then.waits.begin() + own.last.value}};
     }
   };
-  Archived archived = read_chain(folder, id, collect);
-  while (!wanted.empty()) read_chain(folder, wanted.rbegin()->first, collect);
+  Archived archived = read_chain(day, id, collect);
+  while (!wanted.empty()) read_chain(day, wanted.rbegin()->first, collect);
   Conditions& conditions = archived;
-  conditions = value_or_fail(
-      conditions_under(metric, std::move(conditions), manifest, std::bind_front(read_blob, folder, id), known));
+  conditions =
+      value_or_fail(conditions_under(metric, std::move(conditions), manifest, std::bind_front(read_blob, day), known));
   return archived;
 }
 

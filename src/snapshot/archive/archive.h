@@ -35,9 +35,9 @@ class ArchiveWriter {
   bool holds(SnapshotId id) const;
   // Snapshots may come in any order, and be of any maps that are kept. Returns the bytes written.
   size_t add(WholeSnapshot whole, std::string_view grounds = {});
-  // Removes the snapshots of every day that ended `days` or more before both snapshot `newest` and `now_unix_ms`, so
-  // that no one clock can empty the archive. Maps stay.
-  void remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const;
+  // Removes the snapshots of every day that ended `days` or more before both the making of the cluster's newest
+  // snapshot and `now_unix_ms`, so that no one clock can empty the archive. Maps stay.
+  void remove_old_days(int64_t newest_unix_ms, int64_t now_unix_ms, int days) const;
 
  private:
   const std::filesystem::path folder_;
@@ -57,11 +57,10 @@ struct Archived : Conditions {
   std::string grounds;
 };
 
-// When a snapshot's newest seal was made. Its id can be later, as after a restore.
-int64_t made_unix_ms_of(const pb::Manifest& manifest);
+// When a snapshot's newest seal was made. Its id can be later by any amount.
 int64_t made_unix_ms_of(const std::filesystem::path& folder, SnapshotId id);
 
-// Ascending. With no `day`, those of every day. It finds none whose id is over a day later than its making.
+// Ascending. With no `day`, those of every day.
 std::vector<SnapshotId> archived_ids(const std::filesystem::path& folder, std::string_view day);
 std::filesystem::path grounds_file(const std::filesystem::path& folder, SnapshotId id);
 

@@ -41,6 +41,7 @@ void Announcer::announce(Snapshot snapshot) {
   const Timeline timeline = timeline_of(snapshot.manifest.timeline());
   const Instant instant = scope_.now();
   const Result<Calendar::Now> now = calendar_.now();
+  if (is_agreed && now) snapshot.calendar_offset_ms = now->moment.unix_ms - to_ms(instant.time_since_epoch());
   for (const RegionId region : snapshot.freshness.ids()) {
     Freshness& freshness = snapshot.freshness[region] = {.complete_as_of = snapshot.freshness[region].complete_as_of};
     // A seal gives its vendors' ages by its own dates, which readers cannot correct.

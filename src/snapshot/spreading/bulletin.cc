@@ -56,6 +56,7 @@ void inherit_ages_across_maps(const Snapshot& earlier, Snapshot& later) {
 }
 
 void inherit_ages(const Snapshot& earlier, Snapshot& later) {
+  if (!later.calendar_offset_ms) later.calendar_offset_ms = earlier.calendar_offset_ms;
   const bool same_map = earlier.manifest.map() == later.manifest.map();
   same_map ? inherit_ages_on_one_map(earlier, later) : inherit_ages_across_maps(earlier, later);
 }
@@ -169,6 +170,7 @@ SnapshotId Bulletin::take(const std::string& url, pb::News news, Instant asked) 
   if (news.id() != 0 && news.id() <= newest_id()) return news.id();
   pb::SnapshotReply reply;
   if (reply.mutable_manifest()->ParseFromString(news.manifest())) reply.mutable_ages()->Swap(news.mutable_ages());
+  reply.set_unix_ms(news.unix_ms());
   const SnapshotId id = std::max(news.id(), reply.manifest().id());
   Result<Snapshot> snapshot = from_reply(std::move(reply), asked);
   snapshot ? post(std::move(*snapshot)) : spdlog::warn("from {}: {}", url, snapshot.error().message);
@@ -194,6 +196,7 @@ void Bulletin::answer(const Watcher& watcher) {
   if (news.id() != 0 && !watcher.request().only_id()) {
     if (serialized_.empty()) serialized_ = recent_.back()->manifest.SerializeAsString();
     news.set_manifest(serialized_);
+    news.set_unix_ms(calendar_for_reply(*recent_.back(), watcher.exchange().arrived()));
     for (const Freshness& region : recent_.back()->freshness)
       *news.add_ages() = to_ages(region, watcher.exchange().arrived());
   }

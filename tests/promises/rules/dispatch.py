@@ -42,12 +42,8 @@ def tours(judge):
         if x.asked:
             judge.holds("G11", x.depart == x.asked, x, "it leaves at another time")
         elif (state := judge.at(x)).calm:
-            # A query node that holds every region times the tour itself. Other nodes may pass it on to any query node.
-            timers = {x.node} if x.node in state.query and not state.several else set(state.query)
-            # A node can tell that its clock is wrong only by its snapshot, and so only beyond that one's age.
-            doubt = 1 + x.age / 1000 if timers & state.stepped else 1
             id = "A7" if state.stepped else "G11"
-            judge.holds(id, x.t0 - doubt <= x.depart / 1000 <= x.t1 + doubt, x, "it does not leave now")
+            judge.holds(id, x.t0 - 1 <= x.depart / 1000 <= x.t1 + 1, x, "it does not leave now")
 
 
 def fresh_routes(judge):
