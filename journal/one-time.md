@@ -12,7 +12,7 @@ in an evening: a vendor's file grew younger, batches were voided for three secon
 
 | Part | Job |
 |---|---|
-| `snapshot/timekeeper.h` | Ingest nodes take each other's greatest time in the calendar's poll. If none has one, a node resumes it from the manifest, which begins a new *run* |
+| `snapshot/timekeeper.h` | Ingest nodes took each other's greatest time in the calendar's poll, and [now take the median](no-minority-moves-the-time.md). If none has one, a node resumes it from the manifest, which begins a new *run* |
 | `base/stamp.h` | A `Moment` is a stamp, the calendar and the run. Each batch and each vendor's file stores the moment of its receipt |
 | `base/timeline.h` | The manifest's record of the run's start and of the calendar's steps. Readers add its doubt to an age |
 | `traffic/match` | Tracks go by the device's own times. A fix's date is its receipt less its lateness |

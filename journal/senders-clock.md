@@ -1,5 +1,7 @@
 # The senders' clocks as a witness against the calendar
 
+Each sender [now counts once in the whole cluster](no-minority-moves-the-time.md#senders). What follows about a node's own quartile, and about readings of few fixes, describes the design before that.
+
 ## The problem
 
 The calendar says how late a fix is, and for how long all nodes were down. Two faults came from having no other source for either.

@@ -14,7 +14,7 @@ constexpr Duration kAskEvery = 500ms;
 constexpr Duration kAwaitVotersEvery = 10ms;
 constexpr Duration kAskUnreadEvery = 100ms;
 constexpr Duration kTimeout = 2s;
-// Once a majority knows of no run, the other nodes have this long to say that they do.
+// Once a majority has answered and the time is still not known, the other nodes have this long to answer too.
 constexpr Duration kAwaitMinority = 300ms;
 constexpr Duration kAwayAfter = 5s;
 // Two nodes' readings of the calendar differ by less.
@@ -34,11 +34,10 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
     reply.set_unix_ms(scope_.loop().unix_ms());
     const std::optional<Timekeeper::Run> run = timekeeper_.run();
     reply.set_resumed_stamp_ms(run ? to_ms(run->resumed) : -1);
-    if (run && timekeeper_.has_dates()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
-    if (const std::optional<SendersClock::Reading> senders = senders_.reading()) {
-      reply.set_senders_unix_ms(boot_ms() + senders->offset_ms);
-      reply.set_senders_silent_ms(to_ms(scope_.now() - senders->heard));
-      reply.set_senders_are_few(senders->is_of_few);
+    if (run && timekeeper_.has_dates()) {
+      reply.set_stamp_ms(to_ms(run->at(scope_.now())));
+      reply.set_is_unsure(!timekeeper_.is_sure(scope_.now()));
+      senders_.add_to(reply);
     }
     call.reply(reply);
   });
@@ -68,8 +67,9 @@ Result<> Calendar::check_agreed() const {
 Result<Calendar::Now> Calendar::now() const {
   const std::lock_guard lock{mutex_};
   const std::optional<Timekeeper::Run> run = timekeeper_.run();
-  if (!run) return tl::unexpected{Error{Code::kUnavailable, "this node has yet to learn the cluster's time", 200ms}};
   const Instant instant = scope_.now();
+  if (!run || !timekeeper_.is_sure(instant))
+    return tl::unexpected{Error{Code::kUnavailable, "this node has yet to learn the cluster's time", 200ms}};
   if (timekeeper_.follows_calendar()) {
     const Moment moment{unix_ms()};
     const auto set_back = run->at(instant) - moment.stamp;
@@ -79,18 +79,14 @@ Result<Calendar::Now> Calendar::now() const {
              run->resumed};
 }
 
-std::optional<int64_t> Calendar::senders_lead_ms(Moment now) const {
+void Calendar::note_senders(std::span<const SendersClock::Sent> times) const {
+  // Below feature level 3 a moment has no run, and its stamp may step.
+  if (const Result<Now> time = now(); time && time->moment.run != 0) senders_.note(times, time->moment);
+}
+
+std::optional<SendersClock::Reading> Calendar::senders_at(const Now& now) const {
   const std::lock_guard lock{mutex_};
-  std::vector<SendersClock::Reading> readings = peers_senders_;
-  if (const std::optional<SendersClock::Reading> own = senders_.reading()) readings.push_back(*own);
-  // A phone or two show no lost time, or one rejected probe at an idle node would make all other fixes late.
-  int64_t most_of_few_ms = INT64_MAX;
-  const std::optional<Timekeeper::Run> run = timekeeper_.run();
-  const std::optional<int64_t> known_ms = timekeeper_.senders_lead_ms();
-  if (run && known_ms && has_just_resumed(run->resumed, now.stamp))
-    most_of_few_ms = to_ms(now.stamp) - boot_ms() + std::max({timekeeper_.highest_lead_ms(), now.lead_ms(), *known_ms});
-  const std::optional<int64_t> offset_ms = senders_offset_ms(readings, most_of_few_ms);
-  return offset_ms ? std::optional{boot_ms() + *offset_ms - to_ms(now.stamp)} : std::nullopt;
+  return senders_.reading(has_just_resumed(now.resumed, now.moment.stamp) ? timekeeper_.timeline().senders() : 0);
 }
 
 Result<Moment> Calendar::now_for_fixes() const {
@@ -99,13 +95,16 @@ Result<Moment> Calendar::now_for_fixes() const {
   Moment moment = time->moment;
   std::unique_lock lock{mutex_};
   if (timekeeper_.follows_calendar()) return moment;
-  const int64_t highest_ms = std::max(timekeeper_.highest_lead_ms(), moment.lead_ms());
-  const std::optional<int64_t> known_ms = timekeeper_.senders_lead_ms();
+  const pb::Timeline& timeline = timekeeper_.timeline();
+  const int64_t highest_ms = std::max(highest_lead_ms(timeline), moment.lead_ms());
+  const auto known_ms = timeline.has_senders_lead_ms() ? std::optional{timeline.senders_lead_ms()} : std::nullopt;
+  const bool is_known_in_run = timeline.has_heard_senders() && timeline.resumed_stamp_ms() == to_ms(time->resumed);
+  lock.unlock();
   const bool may_have_lost_time = known_ms && has_just_resumed(time->resumed, moment.stamp);
   if (!may_have_lost_time && highest_ms - moment.lead_ms() <= to_ms(kLeastStep)) return moment;
-  const std::optional<int64_t> remembered_ms = timekeeper_.has_heard_senders() ? std::nullopt : known_ms;
-  lock.unlock();
-  const std::optional<int64_t> lead_ms = std::max(senders_lead_ms(moment), remembered_ms);
+  const std::optional<SendersClock::Reading> senders = senders_at(*time);
+  std::optional<int64_t> lead_ms = senders ? senders->lead_ms : known_ms;
+  if (!is_known_in_run) lead_ms = std::max(lead_ms, known_ms);
   if (!lead_ms) return moment;
   // The next manifest will raise the limit likewise.
   const int64_t limit_ms = highest_ms + (may_have_lost_time ? time_lost_ms(*lead_ms, *known_ms, highest_ms) : 0);
@@ -123,7 +122,10 @@ void Calendar::note_committed(const pb::Manifest& manifest) {
     const std::lock_guard lock{mutex_};
     // What peers said before the store was known may have been passed over.
     if (!timekeeper_.knows_store()) timeless_since_ = scope_.now();
+    const std::optional<Timekeeper::Run> before = timekeeper_.run();
     timekeeper_.note(manifest);
+    // The senders' leads were over the time of a run that has ended.
+    if (before && !(timekeeper_.run() && timekeeper_.run()->resumed == before->resumed)) senders_.clear();
     follow_calendar();
   }
   count_votes();
@@ -136,23 +138,31 @@ void Calendar::follow_calendar() {
 
 void Calendar::keep_time() {
   const std::lock_guard lock{mutex_};
-  peers_senders_.clear();
-  for (const auto& [url, reading] : readings_) {
-    if (reading.senders) peers_senders_.push_back(*reading.senders);
-  }
   follow_calendar();
   if (!timekeeper_.run() && !timeless_since_) timeless_since_ = scope_.now();
-  if (!timekeeper_.run() && may_resume()) timekeeper_.resume(unix_ms(), scope_.now());
+  if (!timekeeper_.run() && timekeeper_.knows_store() && has_asked_all(*timeless_since_) &&
+      !timekeeper_.awaits_unsure_peer(scope_.now())) {
+    timekeeper_.resume(unix_ms(), scope_.now());
+  }
   if (timekeeper_.run()) timeless_since_.reset();
 }
 
-bool Calendar::may_resume() const {
+bool Calendar::has_asked_all(Instant since) const {
   const std::vector<std::string> urls = peers();
-  const size_t asked = std::ranges::count_if(urls, [this](const std::string& url) {
-    return readings_.contains(url) && readings_.at(url).taken >= timeless_since_;
-  });
-  const bool has_waited = 2 * (asked + 1) > urls.size() + 1 && scope_.now() >= *timeless_since_ + kAwaitMinority;
-  return timekeeper_.knows_store() && (asked == urls.size() || has_waited);
+  const size_t asked = std::ranges::count_if(
+      urls, [&](const std::string& url) { return readings_.contains(url) && readings_.at(url).taken >= since; });
+  return asked == urls.size() || (2 * (asked + 1) > urls.size() + 1 && scope_.now() >= since + kAwaitMinority);
+}
+
+void Calendar::settle_time() {
+  const size_t voters = peers().size() + 1;
+  const std::lock_guard lock{mutex_};
+  timekeeper_.tick(scope_.now(), voters);
+  const std::optional<Instant> since = timekeeper_.unsure_since();
+  if (!timekeeper_.settle(scope_.now(), since && has_asked_all(*since))) return;
+  spdlog::warn("this machine's boot clock has leapt ahead; the node goes by the other ingest nodes' time");
+  // What was read before the leap is now too late by as much.
+  std::erase_if(readings_, [&](const auto& peer) { return peer.second.taken < since; });
 }
 
 std::vector<std::string> Calendar::peers() const {
@@ -178,10 +188,12 @@ net::Task<> Calendar::keep_asking() {
     while (voters_().empty()) co_await scope_.sleep(kAwaitVotersEvery);
     const std::vector<std::string> urls = peers();
     std::erase_if(readings_, [&](const auto& peer) { return std::ranges::count(urls, peer.first) == 0; });
+    settle_time();
     for (const std::string& url : urls) ask(url);
     forget_outvoted();
     count_votes();
-    const Duration pause = dispute_ms_ == kUnread || timeless_since_ ? kAskUnreadEvery : kAskEvery;
+    const bool is_waiting = dispute_ms_ == kUnread || timeless_since_ || timekeeper_.unsure_since();
+    const Duration pause = is_waiting ? kAskUnreadEvery : kAskEvery;
     co_await scope_.sleep(pause);
   }
 }
@@ -197,21 +209,24 @@ void Calendar::ask(const std::string& url) {
     const int64_t agreeing_ms = reply->unix_ms() - (scope_.loop().unix_ms() - boot_ms());
     const bool may_agree = agreeing_ms >= sent_ms - 1 && agreeing_ms <= boot_ms() + 1;
     const int64_t read_ms = may_agree ? agreeing_ms : to_ms(sent.time_since_epoch() + round_trip / 2);
-    Reading& reading = readings_[url] = {reply->unix_ms() - read_ms, sent};
-    if (reply->senders_unix_ms() != 0) {
-      reading.senders = {reply->senders_unix_ms() - read_ms, sent - reply->senders_silent_ms() * 1ms,
-                         reply->senders_are_few()};
-    }
-    // A peer that gives no stamp follows the calendar, as this node then does too.
-    const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
-    if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {
-      const std::lock_guard lock{mutex_};
-      timekeeper_.hear(stamp_from_ms(reply->resumed_stamp_ms()), stamp_from_ms(reply->stamp_ms()), scope_.now());
-      follow_calendar();
-    }
+    readings_[url] = {reply->unix_ms() - read_ms, sent};
+    hear_time(url, *reply, sent);
+    settle_time();
     count_votes();
   };
   scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
+}
+
+void Calendar::hear_time(const std::string& url, const pb::GetTimeReply& reply, Instant sent) {
+  const std::lock_guard lock{mutex_};
+  // A peer that gives no stamp follows the calendar, as this node then does too.
+  const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
+  if (reply.resumed_stamp_ms() < 0 || (reply.stamp_ms() == 0 && !shares_calendar))
+    return timekeeper_.hear(url, std::nullopt);
+  const Stamp resumed = stamp_from_ms(reply.resumed_stamp_ms());
+  timekeeper_.hear(url, {{resumed, stamp_from_ms(reply.stamp_ms()), !reply.is_unsure(), sent, scope_.now()}});
+  follow_calendar();
+  if (timekeeper_.run() && timekeeper_.run()->resumed == resumed) senders_.merge(reply);
 }
 
 void Calendar::count_votes() {

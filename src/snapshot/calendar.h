@@ -49,14 +49,12 @@ class Calendar {
     // back. It is 0 from then on.
     std::chrono::milliseconds set_back{0};
   };
-  // Fails with `unavailable` in a node's first moments.
+  // Fails with `unavailable` in a node's first moments, and in those after a pause.
   Result<Now> now() const;
-  // Takes the times of a sample of so many new `fixes`, or a vendor's file. It changes no reading of the calendar.
-  void note_senders(std::span<const int64_t> unix_ms, int64_t fixes = SendersClock::kManyFixes) const {
-    senders_.note(unix_ms, fixes, this->unix_ms(), scope_.now());
-  }
-  // How far the senders of any ingest node lead the cluster's time at that moment. Empty until any have been heard.
-  std::optional<int64_t> senders_lead_ms(Moment now) const;
+  // Takes the times of new fixes, or of a vendor's file. It changes no reading of the calendar.
+  void note_senders(std::span<const SendersClock::Sent> times) const;
+  // How far the senders of all ingest nodes lead the cluster's time. Empty until enough have been heard.
+  std::optional<SendersClock::Reading> senders_at(const Now& now) const;
   // The moment by which to judge how late a fix is. It takes back a step back of the calendar as far as the senders'
   // clocks deny that step. It passes no time that the calendar has had, so fast phones alone change nothing, but for
   // what the senders gain on it while all nodes are down.
@@ -71,8 +69,6 @@ class Calendar {
     // The peer's calendar less our BootClock, which stays true while it is away.
     int64_t offset_ms = 0;
     Instant taken;
-    // This is the same reading for the clock of the peer's senders.
-    std::optional<SendersClock::Reading> senders;
   };
 
   struct Votes {
@@ -98,7 +94,10 @@ class Calendar {
   void forget_outvoted();
   void follow_calendar();
   void keep_time();
-  bool may_resume() const;
+  void settle_time();
+  void hear_time(const std::string& url, const pb::GetTimeReply& reply, Instant sent);
+  // Whether every peer has answered a call since then, or a majority has and the others have had their time.
+  bool has_asked_all(Instant since) const;
 
   const std::string self_url_;
   const std::function<std::vector<std::string>()> voters_;
@@ -109,10 +108,9 @@ class Calendar {
   // How far apart the clocks are, or 0 if a majority agrees.
   std::atomic<int64_t> dispute_ms_{kUnread};
   mutable SendersClock senders_;
-  // Other threads read the timekeeper and the peers' senders.
+  // Other threads read the timekeeper.
   mutable std::mutex mutex_;
   Timekeeper timekeeper_;
-  std::vector<SendersClock::Reading> peers_senders_;
   // Since then, this node has known of no run of the cluster's time.
   std::optional<Instant> timeless_since_;
   net::Scope scope_;

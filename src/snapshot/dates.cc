@@ -1,7 +1,5 @@
 #include "snapshot/dates.h"
 
-#include "snapshot/senders_clock.h"
-
 namespace kestrel::snapshot {
 
 void set_made(Moment made, pb::Seal& seal) {
@@ -47,23 +45,24 @@ int64_t highest_lead_ms(const pb::Timeline& stored) {
   return highest_ms;
 }
 
-void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored) {
+void extend_timeline(Moment now, Stamp resumed, std::optional<SendersClock::Reading> senders, pb::Timeline& stored) {
   Timeline timeline = timeline_of(stored);
   // A calendar that was set back while all nodes were down has dated nothing before they came back.
   timeline.note(now, std::max(stamp_from_ms(stored.noted_stamp_ms()), resumed));
   if (stored.resumed_stamp_ms() != to_ms(resumed)) stored.clear_has_heard_senders();
-  if (senders_lead_ms && stored.has_senders_lead_ms() && has_just_resumed(resumed, now.stamp)) {
+  if (senders && stored.has_senders_lead_ms() && has_just_resumed(resumed, now.stamp)) {
     const int64_t highest_ms = std::max(highest_lead_ms(stored), timeline.lead_ms);
     // Lost time counts as a step forward that is undone at once. That casts doubt on all dates so far, and lets the
     // senders be believed so much further.
-    if (const int64_t lost_ms = time_lost_ms(*senders_lead_ms, stored.senders_lead_ms(), highest_ms); lost_ms > 0) {
+    if (const int64_t lost_ms = time_lost_ms(senders->lead_ms, stored.senders_lead_ms(), highest_ms); lost_ms > 0) {
       timeline.note({now.stamp, to_ms(now.stamp) + highest_ms + lost_ms}, now.stamp);
       timeline.note(now, now.stamp);
     }
-    senders_lead_ms = std::max(*senders_lead_ms, stored.senders_lead_ms());
+    senders->lead_ms = std::max(senders->lead_ms, stored.senders_lead_ms());
   }
-  if (senders_lead_ms) {
-    stored.set_senders_lead_ms(*senders_lead_ms);
+  if (senders) {
+    stored.set_senders_lead_ms(senders->lead_ms);
+    stored.set_senders(senders->senders);
     stored.set_has_heard_senders(true);
   }
   stored.clear_periods();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/timeline.h"
+#include "snapshot/senders_clock.h"
 #include "snapshot/snapshot.pb.h"
 
 namespace kestrel::snapshot {
@@ -31,7 +32,7 @@ Timeline timeline_of(const pb::Timeline& stored);
 // The most by which the calendar has led the cluster's time.
 int64_t highest_lead_ms(const pb::Timeline& stored);
 // Brings a manifest's timeline up to the present, in the run that began at `resumed`.
-void extend_timeline(Moment now, Stamp resumed, std::optional<int64_t> senders_lead_ms, pb::Timeline& stored);
+void extend_timeline(Moment now, Stamp resumed, std::optional<SendersClock::Reading> senders, pb::Timeline& stored);
 // The date of a vendor's file that this cluster received in an earlier run. The calendar may be slow after a power cut,
 // so it is empty until the senders' clocks have shown how long that lasted.
 std::optional<Stamp> date_from_earlier_run(Moment received, int64_t measured_unix_ms, const pb::Timeline& stored);

@@ -1,66 +1,89 @@
 #include "snapshot/senders_clock.h"
 
-#include <algorithm>
-#include <numeric>
-#include <ranges>
-#include <utility>
+#include <functional>
+#include <vector>
 
 namespace kestrel::snapshot {
 namespace {
 
-constexpr Duration kSendersWindow = 15s;
-constexpr Duration kOutdatedAfter = 1min;
-constexpr int64_t kOffsetStepMs = 250;
-// This bounds the number of counts. By then, all that a clock could date is old.
+constexpr auto kSendersWindow = 30s;
+// With so many, a tenth of the senders passes for a quarter less than once in a million samples.
+constexpr size_t kSampleSize = 128;
+// A fleet may come back much smaller, and must still be believed.
+constexpr uint32_t kMostAwaited = 32;
+// By then, all that a clock could date is old.
 constexpr int64_t kFarthestClockMs = to_ms(20min);
 // A later time than this, in the year 2286, is in some other unit.
 constexpr int64_t kLatestInMs = 10'000'000'000'000;
 
 }  // namespace
 
-void SendersClock::note(std::span<const int64_t> unix_ms, int64_t fixes, int64_t calendar_ms, Instant now) {
-  if (unix_ms.empty()) return;
+void SendersClock::note(std::span<const Sent> times, Moment now) {
+  const auto counts = [&](const Sent& sent) {
+    return sent.unix_ms >= now.unix_ms - kFarthestClockMs && sent.unix_ms <= kLatestInMs;
+  };
+  if (std::ranges::none_of(times, counts)) return;
   const std::lock_guard lock{mutex_};
-  if (now >= window_began_ + kSendersWindow) {
-    both_ = std::exchange(present_, {});
-    fixes_in_both_ = std::exchange(fixes_in_present_, 0);
-    window_began_ = now;
-  }
-  fixes_in_both_ += fixes;
-  fixes_in_present_ += fixes;
-  for (const int64_t sample : unix_ms) {
-    if (sample < calendar_ms - kFarthestClockMs || sample > kLatestInMs) continue;
-    const int64_t bounded = std::min(sample, calendar_ms + kFarthestClockMs);
-    const int64_t offset_ms = (bounded - to_ms(now.time_since_epoch())) / kOffsetStepMs * kOffsetStepMs;
-    ++both_[offset_ms];
-    ++present_[offset_ms];
-    heard_ = now;
+  forget_silent(now.stamp);
+  uint32_t highest = UINT32_MAX;
+  for (const Sent& sent : times) {
+    if (sent.sender > highest || !counts(sent)) continue;
+    keep(sent.sender, {now.stamp, std::min(sent.unix_ms, now.unix_ms + kFarthestClockMs) - to_ms(now.stamp)});
+    if (sample_.size() == kSampleSize) highest = sample_.rbegin()->first;
   }
 }
 
-std::optional<SendersClock::Reading> SendersClock::reading() const {
-  const std::lock_guard lock{mutex_};
-  const auto counts = both_ | std::views::values;
-  const int64_t all = std::accumulate(counts.begin(), counts.end(), int64_t{0});
-  int64_t reached = 0;
-  for (const auto& [offset_ms, count] : both_) {
-    reached += count;
-    if (4 * reached >= all) return Reading{offset_ms, heard_, fixes_in_both_ < kManyFixes};
-  }
-  return std::nullopt;
+// Of the times that came at once, as in a phone's backlog, the newest tells of its clock.
+void SendersClock::keep(uint32_t sender, Heard heard) {
+  Heard& kept = sample_.try_emplace(sender, heard).first->second;
+  kept = std::max(kept, heard);
+  if (sample_.size() > kSampleSize) sample_.erase(std::prev(sample_.end()));
 }
 
-std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings, int64_t most_of_few_ms) {
-  if (readings.empty()) return std::nullopt;
-  const Instant last_heard = std::ranges::max(readings, {}, &SendersClock::Reading::heard).heard;
-  std::optional<int64_t> of_few_ms;
-  std::optional<int64_t> of_many_ms;
-  for (const auto& [offset_ms, heard, is_of_few] : readings) {
-    std::optional<int64_t>& greatest_ms = is_of_few ? of_few_ms : of_many_ms;
-    if (heard + kOutdatedAfter >= last_heard) greatest_ms = std::max(greatest_ms, std::optional{offset_ms});
+void SendersClock::forget_silent(Stamp latest) {
+  if (latest < swept_ + 1s) return;
+  swept_ = latest;
+  std::erase_if(sample_, [&](const auto& one) { return one.second.at < latest - kSendersWindow; });
+}
+
+void SendersClock::add_to(pb::GetTimeReply& reply) const {
+  const std::lock_guard lock{mutex_};
+  for (const auto& [sender, heard] : sample_) {
+    reply.add_senders(sender);
+    reply.add_senders_leads_ms(heard.lead_ms);
+    reply.add_senders_ages_ms(reply.stamp_ms() - to_ms(heard.at));
   }
-  if (of_few_ms && of_many_ms) of_few_ms = std::min(*of_few_ms, most_of_few_ms);
-  return std::max(of_few_ms, of_many_ms);
+}
+
+void SendersClock::merge(const pb::GetTimeReply& reply) {
+  const int count = reply.senders_size();
+  if (count == 0 || reply.senders_leads_ms_size() != count || reply.senders_ages_ms_size() != count) return;
+  const std::lock_guard lock{mutex_};
+  forget_silent(stamp_from_ms(reply.stamp_ms() - std::ranges::min(reply.senders_ages_ms())));
+  for (int index = 0; index < count; ++index) {
+    const Stamp at = stamp_from_ms(reply.stamp_ms() - reply.senders_ages_ms(index));
+    if (at >= swept_ - kSendersWindow) keep(reply.senders(index), {at, reply.senders_leads_ms(index)});
+  }
+}
+
+void SendersClock::clear() {
+  const std::lock_guard lock{mutex_};
+  sample_.clear();
+  swept_ = Stamp::min();
+}
+
+std::optional<SendersClock::Reading> SendersClock::reading(uint32_t awaited) const {
+  const std::lock_guard lock{mutex_};
+  const uint32_t senders = std::max<uint32_t>(sample_.size(), std::min(awaited, kMostAwaited));
+  // One sender is never believed against two.
+  const size_t quarter = std::max((senders + 3) / 4, senders > 2 ? 2U : 1U);
+  if (sample_.size() < quarter) return std::nullopt;
+  std::vector<int64_t> leads_ms;
+  leads_ms.reserve(sample_.size());
+  for (const auto& [sender, heard] : sample_) leads_ms.push_back(heard.lead_ms);
+  const auto reached = leads_ms.begin() + static_cast<int>(quarter) - 1;
+  std::ranges::nth_element(leads_ms, reached, std::greater{});
+  return Reading{*reached, senders};
 }
 
 }  // namespace kestrel::snapshot

@@ -9,51 +9,60 @@
 #include "base/clock.h"
 #include "base/stamp.h"
 #include "base/timers.h"
+#include "snapshot/snapshot.pb.h"
 
 namespace kestrel::snapshot {
 
-// The time of day by the clocks of those who send to one ingest node. Nothing arrives before it is made, so that time
-// is at least what a quarter of the latest fixes have reached, unless so many clocks are fast. It is kept against the
-// BootClock, so it stays true through a step of the calendar and while nobody sends.
+// The time of day by the clocks of those who send to the cluster. Nothing arrives before it is made, so that time is at
+// least what a quarter of the senders have reached, unless so many clocks are fast. It is kept against the cluster's
+// time, so it stays true through a step of the calendar and while nobody sends.
+//
+// The invariant is that each driver or vendor counts once, however much it sends and to whichever nodes. The clock
+// keeps a sample: the senders with the lowest hashes among those of the last half minute in which any was heard. Nodes
+// merge their samples, which gives each the same.
 //
 // Any thread. It does no I/O and reads no clock.
 class SendersClock {
  public:
-  struct Reading {
-    // That time less the BootClock.
-    int64_t offset_ms = 0;
-    // This is when anything last arrived.
-    Instant heard;
-    // Whether it rests on so few fixes that a phone or two may have sent them all.
-    bool is_of_few = false;
+  // A time that a sender has given.
+  struct Sent {
+    uint32_t sender = 0;
+    int64_t unix_ms = 0;
   };
 
-  // No single phone sends so many fixes in half a minute.
-  static constexpr int64_t kManyFixes = 64;
+  struct Reading {
+    // How far that time is ahead of the cluster's.
+    int64_t lead_ms = 0;
+    // How many senders it counts, silent ones included.
+    uint32_t senders = 0;
+  };
 
-  // Takes the times of a sample of so many `fixes`, which have just arrived.
-  void note(std::span<const int64_t> unix_ms, int64_t fixes, int64_t calendar_ms, Instant now);
-  // Empty until anything has arrived.
-  std::optional<Reading> reading() const;
+  // Takes what has just arrived.
+  void note(std::span<const Sent> times, Moment now);
+  // These two exchange samples, in a reply that has its `stamp_ms`.
+  void add_to(pb::GetTimeReply& reply) const;
+  void merge(const pb::GetTimeReply& reply);
+  void clear();
+
+  // `awaited` senders were heard before an outage. Those that have yet to come back count as if they were behind, so
+  // that the first few do not speak for all. Empty until enough have been heard.
+  std::optional<Reading> reading(uint32_t awaited) const;
 
  private:
-  // The samples by their offset, which is rounded down.
-  using Counts = std::map<int64_t, int64_t, std::greater<>>;
+  struct Heard {
+    auto operator<=>(const Heard&) const = default;
+
+    Stamp at;
+    int64_t lead_ms = 0;
+  };
+
+  void keep(uint32_t sender, Heard heard);
+  void forget_silent(Stamp latest);
 
   mutable std::mutex mutex_;
-  Instant window_began_;
-  Instant heard_;
-  // These counts cover the present window and the one before it.
-  Counts both_;
-  Counts present_;
-  int64_t fixes_in_both_ = 0;
-  int64_t fixes_in_present_ = 0;
+  std::map<uint32_t, Heard> sample_;
+  Stamp swept_ = Stamp::min();
 };
-
-// The greatest offset of several nodes. One whose senders fell silent over a minute before another's is left out, or a
-// single fast phone would count for ever at a node that is idle or lost. Beside a reading of many, one of few counts
-// only up to `most_of_few_ms`.
-std::optional<int64_t> senders_offset_ms(std::span<const SendersClock::Reading> readings, int64_t most_of_few_ms);
 
 // Were the senders wrong, a right clock's fixes would look this late. They would then mark their place, but be kept.
 constexpr int64_t kMostTakenBackMs = to_ms(15min);

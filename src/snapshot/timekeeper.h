@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "snapshot/dates.h"
@@ -12,7 +14,10 @@ namespace kestrel::snapshot {
 // each other, so it outlasts any restart that leaves one of them running. Otherwise a node resumes it, which begins a
 // new run.
 //
-// The invariant is that a run's time never falls, and that a new run begins after every stamp in the newest manifest.
+// The invariant is that no minority of the boot clocks moves a run's time or makes it fall,
+// and that a new run begins after every stamp in the newest manifest. Each node follows the median of the nodes'
+// times. A node cannot tell a pause from a leap of its boot clock, so after either it is *unsure*: it gives no stamp,
+// and nobody follows it, until it has heard its peers again.
 // Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
 //
 // Below feature level 3 all is stored by the calendar. The cluster's time then follows that forward, but never back.
@@ -21,47 +26,82 @@ namespace kestrel::snapshot {
 // It does no I/O and reads no clock.
 class Timekeeper {
  public:
+  // Offsets are far finer than stamps, and can still hold any year that a wrong clock gives.
+  using Micros = std::chrono::microseconds;
+
   struct Run {
-    Stamp at(Instant now) const { return stamp_from_ms(to_ms(now.time_since_epoch()) + offset_ms); }
+    Stamp at(Instant now) const;
 
     Stamp resumed;
-    int64_t offset_ms = 0;
+    Micros offset{0};
+    // A node that was a little ahead waits at the last stamp that it may have given.
+    Stamp least = Stamp::min();
+  };
+
+  // What a peer answered to a call. It read its clock between the two instants.
+  struct Reading {
+    Stamp resumed;
+    Stamp stamp;
+    bool is_sure = true;
+    Instant sent;
+    Instant received;
   };
 
   // Empty until this node has heard of a run that can follow the newest manifest, or has begun one.
   std::optional<Run> run() const;
+  bool is_sure(Instant now) const { return voters_ == 1 || (!unsure_since_ && now <= ticked_ + kLongestTick); }
+  std::optional<Instant> unsure_since() const { return unsure_since_; }
+  // Whether a peer has a run that this node can follow once that peer is sure of it.
+  bool awaits_unsure_peer(Instant now) const;
   bool knows_store() const { return id_.has_value(); }
   // Nothing is dated before the first snapshot.
   bool has_dates() const { return id_ > 0U; }
   // Whether new dates are still by the calendar. See kClusterTimeLevel.
   bool follows_calendar() const { return follows_calendar_; }
-  // The most by which the calendar has led the cluster's time, as far as the newest manifest tells.
-  int64_t highest_lead_ms() const { return highest_lead_ms_; }
-  // How far the senders' clocks led it by that manifest, and whether that was in this run.
-  std::optional<int64_t> senders_lead_ms() const { return senders_lead_ms_; }
-  bool has_heard_senders() const { return has_heard_senders_ && run() && run()->resumed == resumed_; }
+  // That of the newest manifest.
+  const pb::Timeline& timeline() const { return timeline_; }
 
   // Takes committed manifests in any order. A blank one says that there is none.
   void note(const pb::Manifest& manifest);
-  // A peer's time had reached that stamp by `now`.
-  void hear(Stamp resumed, Stamp reached, Instant now);
+  // Call it at least once a second, and before each settle(). `voters` counts all ingest nodes.
+  void tick(Instant now, size_t voters);
+  // With no reading, the peer has said that it knows of no run.
+  void hear(const std::string& peer, std::optional<Reading> reading);
+  // Follows the peers. `has_asked_all` says that no more of them are likely to answer the calls since unsure_since().
+  // Returns whether this node's boot clock turns out to have leapt.
+  bool settle(Instant now, bool has_asked_all);
   // Call it often, as the calendar may step. It takes only a time that a majority of the clocks bears out.
   void follow_calendar(int64_t unix_ms, Instant now);
   // Begins a run, for which the calendar tells how long all nodes were down.
   void resume(int64_t unix_ms, Instant now);
 
  private:
+  // A smaller leap can move this node's stamps until its next calls are answered.
+  static constexpr auto kLongestTick = 3s;
+
+  // The bounds of a node's time, less this node's BootClock.
+  struct Offset {
+    Micros least{0};
+    Micros most{0};
+  };
+
+  bool may_follow(Stamp resumed) const { return follows_calendar_ || resumed == resumed_ || resumed > latest_; }
+  // Those of the peers that have lately answered with that run.
+  std::vector<Offset> peers_offsets(Stamp resumed, Instant now, bool only_sure) const;
+  static Offset median_of(std::vector<Offset> offsets);
+
   // This is the id of the newest manifest.
   std::optional<uint64_t> id_;
   bool follows_calendar_ = true;
   Stamp resumed_;
   Stamp latest_;
-  int64_t lead_ms_ = 0;
-  int64_t highest_lead_ms_ = 0;
-  std::optional<int64_t> senders_lead_ms_;
-  bool has_heard_senders_ = false;
+  pb::Timeline timeline_;
   // By the start of each run that has been heard of.
-  std::map<Stamp, int64_t> offsets_ms_;
+  std::map<Stamp, Run> runs_;
+  std::map<std::string, Reading> readings_;
+  size_t voters_ = 1;
+  Instant ticked_;
+  std::optional<Instant> unsure_since_;
 };
 
 }  // namespace kestrel::snapshot

@@ -1,6 +1,6 @@
 // Clocks step, nodes pause and lose power, and regions change owner and map, all at random. The oracle is the
 // simulator's true time, which no node sees.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
@@ -243,6 +243,63 @@ TEST_P(OneTime, AFastPhoneMakesNoFixLateAfterAllNodesHaveRestarted) {
     net::call(*cluster_.query, idle.url(), client::kPushProbes, request, 5s, [](const auto&) {});
     world_.run_for(2s);
     ASSERT_LT(to_seconds(world_.now() - claimed(Profile::kCar).value()), 20) << "fix " << fix;
+  }
+}
+
+// It sends a vendor's file or a long backlog, to a node of its own, before or after the fleet is back.
+TEST_P(OneTime, NoOneSenderIsBelievedAgainstAFleetHoweverMuchItSends) {
+  Machine& idle = *cluster_.ingest[below(3)];
+  cluster_.cut_sender_from(idle);
+  world_.run_for(30s);
+  for (Machine* machine : cluster_.ingest) machine->kill();
+  cluster_.drivers.sending = GetParam() % 4 < 2;
+  world_.run_for(world_.between(1s, 20s));
+  for (Machine* machine : cluster_.ingest) machine->start();
+  world_.run_for(20s);
+  const int64_t unix_ms = cluster_.query->unix_ms() + to_ms(world_.between(1min, below(2) == 0 ? 4min : 2h));
+  if (GetParam() % 2 == 0) {
+    v1::SetOverrideRequest request;
+    request.set_name("acme");
+    request.set_duration_s(300);
+    request.mutable_vendor()->set_measured_unix_ms(unix_ms);
+    net::call(*cluster_.query, idle.url(), client::kSetOverride, request, 5s, [](const auto&) {});
+  } else {
+    v1::PushProbesRequest request;
+    for (int fix = 0; fix < 70; ++fix) {
+      v1::Probe& probe = *request.add_probes();
+      probe.set_driver("fast");
+      probe.set_unix_ms(unix_ms + to_ms(10min) - 1000 * fix);
+    }
+    net::call(*cluster_.query, idle.url(), client::kPushProbes, request, 5s, [](const auto&) {});
+  }
+  world_.run_for(8s);
+  cluster_.drivers.sending = true;
+  world_.run_for(20s);
+  EXPECT_LT(to_seconds(world_.now() - claimed(Profile::kCar).value()), 20);
+  EXPECT_THAT(cluster_.newest()->manifest.timeline().periods(), testing::IsEmpty());
+}
+
+// The street's jam is young, but nothing would bring it back.
+TEST_P(OneTime, NoLeapOfOneBootClockErasesAJamOrMovesTheClustersTime) {
+  cluster_.assign(cluster_.traffic);
+  cluster_.drivers.kmh = 9;
+  world_.run_for(100s);
+  cluster_.drivers.sending = false;
+  for (int leap = 0; leap < 3; ++leap) {
+    Machine& machine = leap == 0   ? cluster_.publisher()
+                       : leap == 1 ? *cluster_.traffic[below(2)]
+                                   : *cluster_.ingest[below(3)];
+    // An owner's seal is then often under way.
+    const SnapshotId last = cluster_.newest()->id();
+    world_.run_until([&] { return cluster_.newest()->id() > last; }, 20s);
+    world_.run_for(timers::kSnapshotPeriod - world_.between(0ms, 150ms));
+    machine.leap_boot_clock(std::array<Duration, 3>{12s, 1h, 168h}[below(3)]);
+    world_.run_for(30s);
+    ASSERT_LT(cluster_.speed(SimulatedCluster::street(3)).kmh(), 20) << "leap " << leap;
+    const snapshot::pb::Manifest& manifest = cluster_.newest()->manifest;
+    EXPECT_THAT(manifest.timeline().periods(), testing::IsEmpty()) << "leap " << leap;
+    for (const snapshot::pb::Seal& seal : manifest.seals())
+      EXPECT_NEAR(seal.made_unix_ms(), cluster_.query->unix_ms() - 5000, 5000) << "leap " << leap;
   }
 }
 

@@ -208,7 +208,8 @@ class SimulatedCluster::Sender {
     for (int driver = ++progress.batches % kBatchesPerFix; driver < kDrivers; driver += kBatchesPerFix) {
       const double metres = progress.driven_m + kStreetM * driver / kDrivers;
       v1::Probe& probe = *request.add_probes();
-      probe.set_driver(fmt::format("{} on lap {}", driver, static_cast<int>(metres / kStreetM)));
+      const int number = driver + (&fleet == &cluster_.riders ? kDrivers : 0);
+      probe.set_driver(fmt::format("{} on lap {}", number, static_cast<int>(metres / kStreetM)));
       probe.set_unix_ms(scope_.loop().unix_ms() - to_ms(fleet.lateness));
       const Coordinate place = along_street(std::fmod(metres, kStreetM));
       probe.set_lon(place.lon());

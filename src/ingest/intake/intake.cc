@@ -70,7 +70,7 @@ void Intake::push(const net::ExchangePtr& exchange) {
   if (const Result<> whole = replica_.status()->check_whole(); !whole) return exchange->fail(whole.error());
   Result<PackedBatch> batch = decode_and_pack(*exchange);
   if (!batch) return exchange->fail(batch.error());
-  calendar_.note_senders(batch->sampled_unix_ms, batch->reply.accepted() + batch->reply.rejected_size());
+  calendar_.note_senders(batch->times);
   if (const Result<> admitted = admit(*batch); !admitted) return exchange->fail(admitted.error());
 
   auto acknowledge = [this, exchange, regions = std::move(batch->regions), map = batch->entry.map(),

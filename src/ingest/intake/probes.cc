@@ -216,9 +216,9 @@ class Packer {
       const size_t fixes = fine_bytes_[region].size();
       if (seconds > kUsualWorkS * static_cast<float>(fixes)) extra_work.push_back({region, seconds});
     }
-    if (batch.is_backfill) sampled_unix_ms_.clear();
+    if (batch.is_backfill) times_.clear();
     return PackedBatch{store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work),
-                       std::move(sampled_unix_ms_)};
+                       std::move(times_)};
   }
 
  private:
@@ -242,11 +242,12 @@ class Packer {
     for (size_t i = 0; i < waiting_.size(); ++i, ++count_) {
       const Result<> packed = pack(waiting_[i], near[i]);
       if (packed) continue;
+      if (const ProbeView& probe = waiting_[i]; probe.unix_ms > now_.unix_ms + to_ms(kMaxProbeLead))
+        note_time(hash_driver_(probe.driver), probe.unix_ms);
       v1::Rejected& rejected = *reply_.add_rejected();
       rejected.set_index(count_);
       rejected.set_reason(packed.error().message);
     }
-    if (!waiting_.empty()) sampled_unix_ms_.push_back(waiting_.back().unix_ms);
     waiting_.clear();
   }
 
@@ -266,9 +267,11 @@ class Packer {
       if (has_profile || std::ranges::all_of(kProfiles, [&](Profile one) { return regions_near(probe, one).empty(); }))
         return reject("off the map: no road is near lon {}, lat {}", probe.lon, probe.lat);
       ignore(probe.vehicle);
+      note_time(hash_driver_(probe.driver), probe.unix_ms);
       return {};
     }
     const traffic::Fix fix = fix_of(probe, hash_driver_);
+    note_time(fix.driver, fix.unix_ms);
     for (const RegionId region : cars_regions) pack_into(region, fix, Profile::kCar);
     for (const RegionId region : own_regions) pack_into(region, fix, *profile);
     if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_.unix_ms) : 0; seconds > 0) {
@@ -277,6 +280,8 @@ class Packer {
     }
     return {};
   }
+
+  void note_time(uint64_t driver, int64_t unix_ms) { times_.push_back({static_cast<uint32_t>(driver), unix_ms}); }
 
   void pack_into(RegionId region, const traffic::Fix& fix, Profile profile) {
     traffic::pack_fix(fix, now_, packed_[region], profile);
@@ -309,7 +314,7 @@ class Packer {
   boost::container::static_vector<ProbeView, kGroup> waiting_;
   std::map<RegionId, std::vector<uint16_t>> sequences_;
   std::map<RegionId, float> extra_work_s_;
-  std::vector<int64_t> sampled_unix_ms_;
+  std::vector<snapshot::SendersClock::Sent> times_;
   v1::PushProbesResponse reply_;
   int count_ = 0;
 };

@@ -12,6 +12,7 @@
 #include "ingest/intake/vehicle.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
+#include "snapshot/senders_clock.h"
 #include "store/entry.h"
 #include "traffic/fix.h"
 
@@ -38,8 +39,9 @@ struct PackedBatch {
   v1::PushProbesResponse reply;
   // For the parts that are much slower to match than usual.
   std::vector<ExtraWork> extra_work;
-  // The times of a few of its probes, rejected ones too. A backfill has none.
-  std::vector<int64_t> sampled_unix_ms;
+  // The times of its probes, and of those that were rejected as early, which the calendar may be wrong about. A
+  // backfill has none.
+  std::vector<snapshot::SendersClock::Sent> times;
 };
 
 // A bad probe costs the batch nothing but itself. Fails only if there are too many, or the sender's name is too

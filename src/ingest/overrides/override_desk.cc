@@ -99,7 +99,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   const Result<Moment> now = co_await sure_time();
   if (!now) co_return error_of(now);
   const int64_t measured_unix_ms = request.vendor().measured_unix_ms();
-  if (measured_unix_ms != 0) calendar_.note_senders({&measured_unix_ms, 1});
+  const snapshot::SendersClock::Sent sent{static_cast<uint32_t>(hash64(request.name())), measured_unix_ms};
+  calendar_.note_senders({&sent, 1});
   const Result<Moment> received = calendar_.now_for_fixes();
   if (!received) co_return error_of(received);
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);

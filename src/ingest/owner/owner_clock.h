@@ -13,7 +13,8 @@ class OwnerClock {
   OwnerClock(const snapshot::pb::SealRequest& first, Instant arrived);
 
   // Returns false if the request's time does not go on from this clock's, as when every ingest node has restarted
-  // with a wrong calendar. The owner's dates then mean nothing, and it must start again.
+  // with a wrong calendar, or this machine's boot clock has leapt. The owner's dates then mean nothing, and it must
+  // start again.
   bool hear(const snapshot::pb::SealRequest& request, Instant arrived);
 
   Moment at(Instant now) const {
@@ -25,6 +26,9 @@ class OwnerClock {
   Moment told_;
   Instant told_at_;
   Timeline timeline_;
+  // Every request since then has looked late.
+  std::optional<Instant> late_since_;
+  int late_requests_ = 0;
 };
 
 }  // namespace kestrel::ingest

@@ -221,7 +221,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   if (kind == Kind::kRegular) pace_.begin_round(manifest, scope_.now());
   note_provenance(accepted->era, unix_ms, manifest);
   if (level_of(manifest) >= kClusterTimeLevel)
-    extend_timeline(time->moment, time->resumed, calendar_.senders_lead_ms(time->moment), *manifest.mutable_timeline());
+    extend_timeline(time->moment, time->resumed, calendar_.senders_at(*time), *manifest.mutable_timeline());
   const pb::Manifest without_news = kind == Kind::kExtra ? manifest : pb::Manifest{};
   const Result<> entered = co_await enter_orders(round.basis, *now, manifest);
   if (!entered) co_return entered;

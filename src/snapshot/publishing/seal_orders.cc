@@ -14,6 +14,8 @@ namespace kestrel::snapshot {
 namespace {
 
 constexpr Duration kSealTimeout = 20s;
+// An owner's clock is never this far ahead of the leader's.
+constexpr auto kFarthestSeal = 5s;
 // Well within the time for which the store keeps blobs that no manifest names.
 constexpr Duration kOfferLasts = 40s;
 // How long a new worker that has yet to catch up is left alone before it is asked again.
@@ -171,6 +173,12 @@ void SealOrders::date(pb::SealRequest& request) const {
                                                              : request.stamp_ms() + timeline.lead_ms());
 }
 
+// Such a seal's traffic has aged by the leap. Its owner starts again from the last sound one.
+bool SealOrders::is_from_the_future(const pb::Seal& seal) const {
+  const Result<Calendar::Now> now = calendar_.now();
+  return now && now->moment.run != 0 && made_at(seal) > now->moment.stamp + kFarthestSeal;
+}
+
 void SealOrders::send(const auto& method, RegionId id, const std::string& url, auto on_reply) {
   pb::SealRequest& request = regions_[id].request;
   date(request);
@@ -179,7 +187,8 @@ void SealOrders::send(const auto& method, RegionId id, const std::string& url, a
   scope_.call(url, method, request, kSealTimeout,
               [this, number = calls_, on_reply = std::move(on_reply)](const Result<pb::SealReply>& reply) {
                 unanswered_.erase(number);
-                on_reply(reply);
+                if (!reply || !is_from_the_future(reply->seal())) return on_reply(reply);
+                on_reply(error(Code::kUnavailable, "its seal is from the future, so its boot clock has leapt"));
               });
 }
 

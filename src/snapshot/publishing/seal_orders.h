@@ -102,6 +102,7 @@ class SealOrders {
 
   // Gives a request the present time.
   void date(pb::SealRequest& request) const;
+  bool is_from_the_future(const pb::Seal& seal) const;
   // Sends the region's request.
   void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
   bool awaits_cars(const Region& region) const;

@@ -55,6 +55,11 @@ void Machine::set_drift(double drift) {
   drift_ = drift;
 }
 
+void Machine::leap_boot_clock(Duration leap) {
+  set_to_ += leap;
+  for (const auto& [timer, work] : timers_) schedule(timer);
+}
+
 Instant Machine::now() const {
   const Duration elapsed = world_.now() - set_at_;
   return set_to_ + elapsed + share_of(elapsed, drift_);
@@ -76,10 +81,14 @@ net::TimerId Machine::at(Instant due, Callback<void()> work) {
   const net::TimerId id{due, ++timer_count_};
   if (!up_) return id;
   timers_.emplace(id, std::move(work));
-  run_after(true_time_of(due) - world_.now(), [this, id] {
+  schedule(id);
+  return id;
+}
+
+void Machine::schedule(net::TimerId id) {
+  run_after(true_time_of(id.due) - world_.now(), [this, id] {
     if (const auto timer = timers_.extract(id)) timer.mapped()();
   });
-  return id;
 }
 
 void Machine::send(std::string_view url, net::Request request, Duration timeout, net::Lane,

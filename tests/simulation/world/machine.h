@@ -47,6 +47,8 @@ class Machine final : public net::Loop {
   void step_calendar(Duration step) { calendar_offset_ += step; }
   // From now on its boot clock gains this share of the true time. It may be negative.
   void set_drift(double drift);
+  // Its boot clock leaps ahead, as when a machine wakes with a wrong hardware clock. The calendar stays.
+  void leap_boot_clock(Duration leap);
 
   // Runs `work` on the machine, once it is not paused, unless the program of that life has ended.
   void run(uint64_t life, Callback<void()> work);
@@ -63,6 +65,7 @@ class Machine final : public net::Loop {
   void set_cluster(uint64_t cluster) { cluster_ = cluster; }
 
  private:
+  void schedule(net::TimerId timer);
   void run_after(Duration delay, Callback<void()> work);
 
   World& world_;
