@@ -8,6 +8,7 @@
 #include "client/points.h"
 #include "match/tidy.h"
 #include "snapshot/snapshot.pb.h"
+#include "snapshot/snapshot.h"
 
 namespace kestrel::query {
 namespace {

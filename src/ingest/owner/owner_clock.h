@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 #include "base/timeline.h"
 #include "snapshot/snapshot.pb.h"
