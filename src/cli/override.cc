@@ -6,6 +6,7 @@
 
 #include "base/line_reader.h"
 #include "base/printable.h"
+#include "base/timers.h"
 #include "cli/any_node.h"
 #include "cli/arguments.h"
 #include "cli/cluster_options.h"
@@ -99,9 +100,17 @@ std::string describe(const v1::Override& about) {
       fmt::gmtime(about.expires_unix_ms() / 1000), about.note().empty() ? "" : " (" + printable(about.note()) + ")");
 }
 
+// Says why a vendor's file is left out at that time. It is empty if the file is young enough.
+std::string too_old(const v1::Override& about, int64_t unix_ms) {
+  if (about.measured_unix_ms() == 0 || unix_ms - about.measured_unix_ms() <= to_ms(timers::kOldestSealed)) return "";
+  return fmt::format(", NOT IN EFFECT, as it was measured too long ago, at {:%F %T} UTC",
+                     fmt::gmtime(about.measured_unix_ms() / 1000));
+}
+
 void print_listed(const v1::Override& about) {
-  const bool has_roads = about.segments() > 0;
-  fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : has_roads ? ", NOT YET IN EFFECT" : ", NOT IN EFFECT");
+  std::string lack = too_old(about, unix_now_ms());
+  if (lack.empty()) lack = about.segments() > 0 ? ", NOT YET IN EFFECT" : ", NOT IN EFFECT";
+  fmt::print("{}{}\n", describe(about), about.in_effect() ? "" : lack);
   for (const v1::MissingRoads& missing : about.missing()) {
     fmt::print("  {} map {} LACKS {} of its roads, wholly or in part{}\n",
                missing.staged() ? "the staged" : "the served", missing.map(), missing.count(),
@@ -117,7 +126,7 @@ int set(const Options& options, v1::SetOverrideRequest request) {
   for (const std::string& name : options.profiles) request.add_profiles(name);
   *request.mutable_roads() = roads_of(options);
   return call(options, client::kSetOverride, std::move(request), [](const v1::SetOverrideResponse& reply) {
-    fmt::print("{}\n", describe(reply.override()));
+    fmt::print("{}{}\n", describe(reply.override()), too_old(reply.override(), reply.override().set_unix_ms()));
     if (reply.rows_used() > 0) fmt::print("{} rows used\n", reply.rows_used());
     for (const v1::SkippedRows& rows : reply.skipped()) {
       fmt::print("{} rows skipped, the first on line {}: {}\n", rows.count(), rows.first_line(), rows.reason());

@@ -7,8 +7,8 @@
 #include "client/methods.h"
 #include "client/points.h"
 #include "match/tidy.h"
-#include "snapshot/snapshot.pb.h"
 #include "snapshot/snapshot.h"
+#include "snapshot/snapshot.pb.h"
 
 namespace kestrel::query {
 namespace {

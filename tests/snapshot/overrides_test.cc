@@ -110,6 +110,21 @@ TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace)
   EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works"));
 }
 
+TEST(OverrideList, AVendorsFileIsInEffectOnlyUntilItIsTooOldForTheSeals) {
+  constexpr int64_t kMeasuredMs = 1'800'000'000'000;
+  pb::Override file = change("acme", 1, 11, kVendorAction);
+  file.mutable_about()->set_measured_unix_ms(kMeasuredMs);
+  file.mutable_about()->set_set_unix_ms(kMeasuredMs + 5'000);
+  for (const Duration age : std::array<Duration, 4>{10s, 8min, 10min, 48h}) {
+    Snapshot snapshot;
+    enter_override(*snapshot.manifest.mutable_overrides(), file);
+    pb::Seal& seal = *snapshot.manifest.add_seals();
+    seal.add_overrides(file.blob());
+    seal.set_made_unix_ms(kMeasuredMs + to_ms(age));
+    EXPECT_EQ(list_overrides(snapshot).overrides(0).in_effect(), age < 9min) << to_seconds(age);
+  }
+}
+
 TEST(OverrideList, OneThatOnlyASnapshotOnItsWayIntoServiceHasIsListed) {
   const Snapshot without;
   const auto with = std::make_shared<Snapshot>();

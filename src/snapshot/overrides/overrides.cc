@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "snapshot/dates.h"
 #include "snapshot/overrides/slot_overrides.h"
 
 namespace kestrel::snapshot {
@@ -105,6 +106,16 @@ auto ended_in(const auto& seals, const pb::OverrideTable& before, const pb::Over
     }
   }
   return all;
+}
+
+// Owners leave out a vendor's file once it is old, though their seals still name it among their overrides.
+bool is_left_out(const pb::Override& entry, const pb::Manifest& manifest) {
+  if (entry.about().measured_unix_ms() == 0) return false;
+  const Stamp measured = received_at(entry).date_of(entry.about().measured_unix_ms());
+  const Stamp old_from = timeline_of(manifest.timeline()).earliest(measured) +
+                         std::chrono::floor<ClusterClock::duration>(timers::kOldestSealed);
+  return std::ranges::all_of(
+      entry.regions(), [&](uint32_t region) { return made_at(manifest.seals(static_cast<int>(region))) > old_from; });
 }
 
 void list_looming(const pb::Manifest& manifest, v1::ListOverridesResponse& list) {
@@ -333,7 +344,7 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
     };
     v1::Override& listed = *list.add_overrides() = entry.about();
     listed.set_in_effect(!is_pending(entry) && !entry.regions().empty() &&
-                         std::ranges::all_of(entry.regions(), sealed_in));
+                         std::ranges::all_of(entry.regions(), sealed_in) && !is_left_out(entry, snapshot.manifest));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
   // A manifest from 0.6.0 or earlier can list as lingering what no seal has.
