@@ -8,7 +8,6 @@
 #include "client/points.h"
 #include "match/tidy.h"
 #include "snapshot/snapshot.h"
-#include "snapshot/snapshot.pb.h"
 
 namespace kestrel::query {
 namespace {

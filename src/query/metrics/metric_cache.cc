@@ -271,9 +271,7 @@ bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> 
 void MetricCache::tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead) {
   std::vector<StagedPtr> snapshots = shelf.all();
   if (snapshots.empty()) return;
-  unix_ms_ = 0;
-  for (const snapshot::pb::Seal& seal : snapshots.back()->snapshot->manifest.seals())
-    unix_ms_ = std::max(unix_ms_, seal.made_unix_ms());
+  unix_ms_ = snapshot::made_unix_ms_of(snapshots.back()->snapshot->manifest);
   if (ahead) snapshots.insert(snapshots.begin(), ahead);
   for (auto entry = entries_.begin(); entry != entries_.end();)
     entry = trim(entry->first, entry->second, snapshots, now) ? std::next(entry) : entries_.erase(entry);
