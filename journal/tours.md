@@ -1,5 +1,7 @@
 # Tours: a time for each stop
 
+This is the design of 0.11.0, which snapshots with version 6 of the rule still get. [A tour is one route](tour-is-one-route.md) has replaced the way in which it joins its legs.
+
 ## The problem
 
 A route was one trip under one slot. A tour of 20 stops from 06:00 took 88 minutes as one route, and 97 leg by leg. `Navigate` had no service times, and could not go in a `Batch`.

@@ -1,6 +1,6 @@
 # A tour leaves a stop as a start would, and not as a waypoint
 
-Status: open. Found by a tester (a model), with `TourLegs.EqualThoseOfThePlainRouteAfterTheSameArrival`.
+Status: fixed, as [a tour is now the plain route's search](../tour-is-one-route.md). `Tours.EqualTheRouteWithNoDwellsWhereTheirLegsHaveTheSameWeights` has replaced the test below, and exempts nothing. Found by a tester (a model), with `TourLegs.EqualThoseOfThePlainRouteAfterTheSameArrival`.
 
 **Seen.** On 60 random towns with no closures, 39 of about 3,000 legs after a stop differed from the plain route's, though both had arrived at that stop in the same way.
 Most of the test's stops lie exactly at junctions, and its towns are contrived, so that is no rate for real maps.

@@ -16,7 +16,8 @@ std::unique_ptr<GatedTrips> GatedTrips::to(const overlay::Costs& costs, const Si
   }
   if (arrivals.empty()) return nullptr;
   closures::Approaches approaches{costs.map(), costs.barriers, arrivals};
-  if (approaches.gates().empty()) return nullptr;
+  // Under a metric, a region that is not held may lack its barriers and so hide a gate. Weighing its roads brings them.
+  if (approaches.gates().empty() && held_weights(costs, approaches.segments())) return nullptr;
   return std::make_unique<GatedTrips>(costs.map(), std::move(approaches), targets.point_count(), with_lengths);
 }
 

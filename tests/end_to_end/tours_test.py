@@ -273,10 +273,10 @@ class ToursByOneWayLoop(TourTest):
         way_out = {"points": [place(4, 3), EAST], "departUnixMs": CLOSES}
         wait_for("the closure", lambda: post(self.url, "Route", way_out)[0] == 404)
 
-    def test_verify_lets_only_a_vehicle_that_is_shut_in_make_a_stop_that_is(self):
-        def verdict_on_stop_inside(start):
+    def test_verify_lets_a_vehicle_make_a_stop_that_is_shut_in_only_if_it_can_then_leave(self):
+        def verdict_on_stop_inside(start, minutes):
             """The answer is the next day's, when nothing is closed, with this day's dates."""
-            points, leaves = (start, dwelling(place(6, 3), 60), EAST), OPENS - 30 * MINUTE
+            points, leaves = (start, dwelling(place(6, 3), minutes), EAST), OPENS - 30 * MINUTE
             request, true = self.verified(*points, departUnixMs=leaves)
             _, forged = self.verified(*points, departUnixMs=leaves + 24 * 60 * MINUTE)
             forged |= {key: true[key] for key in ("departUnixMs", "snapshot")}
@@ -285,16 +285,21 @@ class ToursByOneWayLoop(TourTest):
             return self.verdict((request, forged))
 
         self.close_way_out()
-        self.assertEqual(verdict_on_stop_inside(place(3, 3))["different"], 0)
-        needless = verdict_on_stop_inside(WEST)
-        self.assertEqual(needless["different"], 1)
-        self.assertIn("the leg from points[0]", needless["differences"][0])
+        for start in place(3, 3), WEST:
+            self.assertEqual(verdict_on_stop_inside(start, 60)["different"], 0)
+        too_soon = verdict_on_stop_inside(WEST, 5)
+        self.assertEqual(too_soon["different"], 1)
+        self.assertIn("the leg from points[1]", too_soon["differences"][0])
 
     def test_a_vehicle_that_is_shut_in_makes_its_stop_there_and_leaves_once_the_road_is_open(self):
         self.close_way_out()
         start, inside = place(3, 3), dwelling(place(6, 3), 60)
-        for points in (start, inside, EAST), (WEST, dwelling(start, 60), inside | {"dwellMs": 120 * MINUTE}, EAST):
-            # The first is shut in from the start, and the second while it makes its first stop.
+        for points in (
+            (start, inside, EAST),
+            (WEST, inside, EAST),
+            (WEST, dwelling(start, 60), inside | {"dwellMs": 120 * MINUTE}, EAST),
+        ):
+            # The first is shut in from the start, the second drives in, and the third is shut in at its first stop.
             leaves = OPENS - 30 * MINUTE if len(points) == 3 else CLOSES - 40 * MINUTE
             request, route = self.verified(*points, departUnixMs=leaves)
             self.assertNotIn("moved", route)

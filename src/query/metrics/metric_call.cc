@@ -58,15 +58,15 @@ std::vector<RegionId> regions_of_lone_points(const Staged& staged, const v1::Mat
   return regions;
 }
 
-std::vector<RegionId> regions_of_lone_points(const Staged& staged, const v1::RouteRequest& request,
-                                             const Result<v1::RouteResponse>& reply) {
+// A leg of a tour counts as a route.
+template <typename In>
+std::vector<RegionId> regions_of_lone_points(const Staged& staged, const In& request, const auto& reply) {
   std::vector<RegionId> regions;
-  if (!reply && reply.error().code == Code::kNotFound) add_regions_of(staged, request, regions);
+  if constexpr (std::is_convertible_v<In, const v1::RouteRequest&>) {
+    const v1::RouteRequest& route = request;
+    if (!reply && reply.error().code == Code::kNotFound) add_regions_of(staged, route, regions);
+  }
   return regions;
-}
-
-std::vector<RegionId> regions_of_lone_points(const Staged& /*staged*/, const auto& /*request*/, const auto& /*reply*/) {
-  return {};
 }
 
 // A job names only its profile.
@@ -200,6 +200,8 @@ template class MetricCall<v1::IsochroneRequest, v1::IsochroneResponse>;
 template class MetricCall<v1::MatrixRequest, v1::MatrixResponse>;
 template class MetricCall<v1::RouteRequest, v1::RouteResponse>;
 template class MetricCall<v1::NavigateRequest, v1::NavigateResponse>;
+template class MetricCall<LegWays, LegWaysJob::Response>;
+template class MetricCall<NextStop, NextStopJob::Response>;
 template class MetricCall<FastestLeg, v1::RouteResponse>;
 template class MetricCall<PlannedLeg, v1::RouteResponse>;
 

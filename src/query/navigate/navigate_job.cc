@@ -96,14 +96,18 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
     untimed_legs_.assign(later.begin() + static_cast<ptrdiff_t>(progress().dropped_stops), later.end());
     later.resize(progress().dropped_stops);
   }
-  best_.emplace(costs, *best_request_, rule,
-                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
-                                    .cleared = std::bind_front(&NavigateJob::bind, this)});
+  make_best({.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
+             .cleared = std::bind_front(&NavigateJob::bind, this)});
 }
 
 NavigateJob::NavigateJob(const Staged& staged, const Request& request)
     : NavigateJob(staged.costs, request, snapshot::snap_rule_of(staged.snapshot->manifest), staged.maps) {
   staged_ = &staged;
+}
+
+void NavigateJob::make_best(RouteJob::EditStart edit) {
+  edit.goes_on = has_level_4() && RouteJob::goes_on(*best_request_);
+  best_.emplace(costs_, *best_request_, rule_, edit);
 }
 
 // Snapping favours a street over a tunnel, and a ferry over an island, but the route tells where the driver is.
@@ -190,48 +194,53 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
 bool NavigateJob::needs_freer_start() {
   if (staged_ != nullptr) best_->tell_shut_ways_of(*staged_);
   best_route_ = best_->reply();
+  if (best_route_ && ++starts_found_ <= starts_refused_) best_route_ = error(Code::kNotFound, "no other start is left");
   if (best_route_ || (is_bound_ && stays_bound())) return false;
   if (std::exchange(is_bound_, false) && costs_.barriers.any()) {
-    best_.emplace(costs_, *best_request_, rule_,
-                  RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
+    make_best({.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
     return true;
   }
   const map::Path& left = progress().remainder;
   if (left.segments.empty()) return false;
   if (!std::exchange(starts_as_route_, true)) {
     *best_request_->mutable_points(0) = request_.position();
-    best_.emplace(costs_, *best_request_, rule_);
+    make_best({});
     return true;
   }
   // A GPS error, or a few metres past the destination, may put the fix on a road from which nothing leads there.
   const bool is_shut = map::is_closed(map_, costs_.barriers, driver_on_route(map_, progress()).segment);
   if (std::exchange(starts_on_route_, true)) return false;
   // From a closed road, Route knows only the nearest way out. The driver's own may be the one that leads there.
-  if (is_shut && left.length_cm(map_) > 0 && !BarriersAhead{costs_, request_, rule_, progress()}.allow_turns(weights_))
-    return false;
+  const bool is_open = has_level_4() ? allows_leg(map_, costs_.barriers, left, weights_)
+                                     : BarriersAhead{costs_, request_, rule_, progress()}.allow_turns(weights_);
+  if (is_shut && left.length_cm(map_) > 0 && !is_open) return false;
   map::Snap start{.place = client::place_of(request_.position())};
   start.add({left.segments.front(), left.start_offset});
-  best_.emplace(costs_, *best_request_, rule_,
-                RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
+  make_best({.cleared = [&](map::Snap& placed) { placed = start; }});
   return true;
 }
 
 bool NavigateJob::needs_shut_in_stop() {
-  if (best_route_ || !RouteJob::goes_on(*best_request_)) return false;
+  if (best_route_ || has_level_4() || !RouteJob::goes_on(*best_request_)) return false;
   RouteJob::set_goes_on(*best_request_, false);
-  best_.emplace(costs_, *best_request_, rule_,
-                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
+  make_best({.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
   return true;
+}
+
+map::Snap NavigateJob::place_on_route() const {
+  map::Snap start{.place = client::place_of(request_.position())};
+  for (const map::Path& tail : {progress().remainder, progress().least_remainder})
+    start.add({tail.segments.front(), tail.start_offset});
+  return start;
 }
 
 bool NavigateJob::needs_confirming() {
   from_route_.reset();
+  // A tour's saving is confirmed as a whole.
+  if (has_level_4() && client::has_dwells(request_)) return false;
   if (!best_route_ || progress().remainder.segments.empty() || !saves_enough(*best_route_)) return false;
-  map::Snap start{.place = client::place_of(request_.position())};
-  for (const map::Path& tail : {progress().remainder, progress().least_remainder})
-    start.add({tail.segments.front(), tail.start_offset});
   from_route_.emplace(costs_, *best_request_, rule_,
-                      RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
+                      RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = place_on_route(); }});
   return true;
 }
 
@@ -325,6 +334,18 @@ Result<v1::NavigateResponse> NavigateJob::reply() {
   response.set_change_route(!current.problem().empty() || (from_route_ && is_confirmed()));
   *response.mutable_best() = std::move(*best_route_);
   return response;
+}
+
+TourAhead NavigateJob::tour_ahead() {
+  TourAhead ahead{.ways = best_->ways(), .continue_straight = trip_.continue_straight};
+  regions_.insert(regions_.end(), best_->regions_used().begin(), best_->regions_used().end());
+  places_passed_.insert(places_passed_.end(), best_->places_passed().begin(), best_->places_passed().end());
+  if (progress().remainder.segments.empty()) return ahead;
+  const map::Path& to_stop = progress().later_legs.empty() ? progress().remainder : progress().later_legs.back();
+  ahead.arrival = {to_stop.segments.back(), to_stop.end_offset};
+  ahead.on_route = place_on_route();
+  ahead.doubtful_ms = time_ms(progress().remainder) - time_ms(progress().least_remainder);
+  return ahead;
 }
 
 }  // namespace kestrel::query

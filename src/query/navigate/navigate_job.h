@@ -8,6 +8,18 @@ namespace kestrel::query {
 // The least gain that is worth a change of route, with so much time left.
 uint32_t min_saving_ms(const v1::NavigateRequest& request, uint32_t left_ms);
 
+// What a tour needs to go on from the driver's next stop.
+struct TourAhead {
+  // The fastest to each way of passing that stop.
+  std::vector<Way> ways;
+  bool continue_straight = false;
+  // The rest is of the driver's own route, if the driver is on it. This is where that arrives at the stop.
+  map::Position arrival;
+  // A saving is real only if a route from here has it, and if it exceeds what the driver may already have driven.
+  map::Snap on_route;
+  uint32_t doubtful_ms = 0;
+};
+
 // The Job of a Navigate call: a route, and the weights of what is left of the driver's own.
 // Of a call with dwells it answers only the way to the next stop, and Tour does the rest. The later legs of `current`
 // then have only their offsets and their counts of segments.
@@ -25,6 +37,10 @@ class NavigateJob {
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
+  // For a tour that has no route from the first so many starts that lead to its next stop. Call it before solving.
+  void refuse_starts(int count) { starts_refused_ = count; }
+  // For a call with dwells, after a reply that is no error.
+  TourAhead tour_ahead();
   std::span<const RegionId> regions_used() const { return regions_; }
   std::span<const Coordinate> places_passed() const { return places_passed_; }
   void append_stale_in_reach(const snapshot::PlaceIndex& places, const Response& reply,
@@ -34,6 +50,7 @@ class NavigateJob {
   void append_places(std::vector<Coordinate>& places) const { best_->append_places(places); }
 
  private:
+  void make_best(RouteJob::EditStart edit);
   // Whether a route saves enough over the driver's own.
   bool saves_enough(const v1::RouteResponse& route) const;
   // Puts a driver back on their route, unless the road that they have snapped to fits them better.
@@ -44,8 +61,9 @@ class NavigateJob {
   // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, then just as Route would, and at
   // last from the driver's place on their own route.
   bool needs_freer_start();
-  // If there is still none, it makes `best_` anew with a tour's next stop left where the driver is shut in with it.
+  // If there is still none, version 6 of the rule leaves a tour's next stop where the driver is shut in with it.
   bool needs_shut_in_stop();
+  map::Snap place_on_route() const;
   // Makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   // Returns the first segment that the next call may need.
@@ -77,6 +95,8 @@ class NavigateJob {
   bool is_bound_ = false;
   bool starts_as_route_ = false;
   bool starts_on_route_ = false;
+  int starts_found_ = 0;
+  int starts_refused_ = 0;
   Result<v1::RouteResponse> best_route_;
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.

@@ -55,7 +55,14 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
   follows_stop_ = edit_start.after.has_value();
   ends_at_waypoint_ = edit_start.goes_on;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
-  if (follows_stop_) stops_.push_back(stop_on_leaving(costs, snapped, *edit_start.after));
+  if (follows_stop_) {
+    const map::Snap asked = snaps.front();
+    stops_.push_back(stop_on_leaving(costs, snapped, *edit_start.after));
+    // Whether the stop has changed rests on the barriers at both places, to which no search may come.
+    for (const map::Snap& place : {asked, snaps.front()}) {
+      for (const map::Position at : place.positions()) regions_.push_back(map_.region_of(at.segment));
+    }
+  }
   for (int point = follows_stop_ ? 1 : 0; point < request.points_size(); ++point) {
     const bool ends = point + 1 == request.points_size() && !ends_at_waypoint_;
     const Role role = point == 0 ? Role::kStart : ends ? Role::kEnd : Role::kWaypoint;
@@ -344,6 +351,7 @@ std::vector<Way> RouteJob::ways() {
     way.shut_ways = shut_ways_on(leg);
     way.start = start_of(leg);
     list_points(std::array{&leg}, way.listed);
+    for (const map::Position at : way.stop.departure.positions()) regions_.push_back(map_.region_of(at.segment));
     if (legs_.size() == 1) continue;
     // Any of them may be chosen, so the answer rests on all.
     std::vector<Coordinate> line;

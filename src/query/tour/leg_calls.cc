@@ -10,6 +10,23 @@
 
 namespace kestrel::query {
 
+LegWaysJob job_for(const Staged& staged, const LegWays& call) {
+  CallPoints points{call.route};
+  if (call.after) points.starts = 0;
+  RouteJob::EditStart edit{.after = call.after, .goes_on = RouteJob::goes_on(call.route)};
+  if (call.start) edit.cleared = [&](map::Snap& placed) { placed = *call.start; };
+  const Placer placer{staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)};
+  LegWaysJob job{staged.costs, call.route, placer.snap_all(points), edit};
+  job.tell_shut_ways_of(staged);
+  return job;
+}
+
+NextStopJob job_for(const Staged& staged, const NextStop& next) {
+  NextStopJob job{staged, next.call};
+  job.refuse_starts(next.starts_refused);
+  return job;
+}
+
 RouteJob job_for(const Staged& staged, const FastestLeg& call) {
   const map::Map& map = staged.costs.map().of(profile_in(call.route));
   const map::SnapRule& rule = snapshot::snap_rule_of(staged.snapshot->manifest);
@@ -23,12 +40,15 @@ RouteJob job_for(const Staged& staged, const FastestLeg& call) {
   return job;
 }
 
-PlannedLegJob job_for(const Staged& staged, const PlannedLeg& call) { return {staged.costs, call}; }
+PlannedLegJob job_for(const Staged& staged, const PlannedLeg& call) {
+  return {staged.costs, call, snapshot::snap_rule_of(staged.snapshot->manifest)};
+}
 
-PlannedLegJob::PlannedLegJob(const overlay::Costs& costs, const PlannedLeg& call)
+PlannedLegJob::PlannedLegJob(const overlay::Costs& costs, const PlannedLeg& call, const map::SnapRule& rule)
     : costs_(costs),
       map_(costs.map().of(profile_in(call.route))),
       call_(call),
+      rule_(rule),
       segments_(closures::all_on_map(map_, call.numbers)) {
   map::append_path_points(map_, segments_, call.start_offset, call.end_offset, line_);
   for (const SegmentId id : segments_) {
@@ -53,6 +73,13 @@ net::Task<Result<>> PlannedLegJob::solve(AcrossRegions& regions) {
 Result<v1::RouteResponse> PlannedLegJob::reply() {
   Response response;
   response.set_duration_ms(std::min<uint64_t>(time_of_leg(map_, path(), weights_), overlay::kNoPath));
+  if (rule_.version >= 7) {
+    const Role role = RouteJob::goes_on(call_.route) ? Role::kWaypoint : Role::kEnd;
+    const map::Pin pin = Placer{costs_, rule_}.pin_of(call_.route.points(0), role, map_.profile());
+    if (!lies_at(map_, costs_.barriers, pin, role, segments_.back())) response.add_moved();
+    if (!response.moved().empty() || !allows_leaving(map_, costs_.barriers, rule_, call_.arrived, path()))
+      return response;
+  }
   if (!allows_leg(map_, costs_.barriers, path(), weights_)) return response;
   v1::Leg& leg = *response.add_legs();
   leg.set_duration_ms(response.duration_ms());

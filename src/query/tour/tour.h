@@ -1,5 +1,5 @@
-// A Route or a Navigate call with any `dwell_ms`. Each leg is a trip of its own that leaves after the stop before it,
-// so the legs are found one after another, each under its own metric. See journal/tours.md.
+// A Route or a Navigate call with any `dwell_ms`. It is the route with no dwells, but for each leg having the metric
+// of the time at which it leaves. See journal/tours.md.
 #pragma once
 
 #include "query/engine/context.h"

@@ -5,6 +5,7 @@
 
 #include "client/methods.h"
 #include "snapshot/format.h"
+#include "tools/check/tours.h"
 
 namespace kestrel::check {
 namespace {
@@ -114,12 +115,38 @@ Result<Coverage> SnapshotChecker::check_tour(const Under& under, const sim::pb::
       (request.depart_unix_ms() != 0 && request.depart_unix_ms() != answer.depart_unix_ms()))
     return error(Code::kDataLoss, "the route does not start when it was asked to");
 
+  for (int index = 0; index < answer.legs_size(); ++index) {
+    const v1::Leg& leg = answer.legs(index);
+    distance_m += leg.distance_m();
+    driving_ms += leg.duration_ms();
+    arrival_ms += int64_t{request.points(index).dwell_ms()} + leg.duration_ms();
+    if (arrival_ms != leg.arrival_ms())
+      return error(Code::kDataLoss, "leg {} arrives after {} ms, not {}", index, arrival_ms, leg.arrival_ms());
+  }
+  if (driving_ms != answer.duration_ms() || !(std::abs(distance_m - answer.distance_m()) < 0.005))
+    return error(Code::kDataLoss, "the route's time or length is not the sum of its legs'");
+  const Result<MetricId> asked = metric_of(request);
+  if (!asked) return error_of(asked);
+  const auto first = under(asked->of_costs());
+  if (const std::string& named = answer.snapshot().map(); !named.empty() && named != first->map.id())
+    return error(Code::kDataLoss, "the answer names map {}, but its snapshot is of map {}", named, first->map.id());
+  use(first->map);
+  const Result<Coverage> legs = snapshot::snap_rule_of(first->snapshot->manifest).version >= 7
+                                    ? check_legs_of_tour(under, *dijkstra_, request, answer)
+                                    : check_lone_legs(under, call);
+  if (!legs) return error_of(legs);
+  return check_line(first->map, answer).map([&] { return *legs; });
+}
+
+Result<Coverage> SnapshotChecker::check_lone_legs(const Under& under, const sim::pb::RecordLine& call) {
+  const v1::RouteRequest& request = call.route().request();
+  const v1::RouteResponse& answer = call.route().answer();
   Coverage all;
   for (int index = 0, first = 0; index < answer.legs_size(); ++index) {
     const v1::Leg& leg = answer.legs(index);
-    arrival_ms += request.points(index).dwell_ms();
-    const bool leaves_at_once = index == 0 && arrival_ms == 0;
-    const int64_t departure = leaves_at_once ? request.depart_unix_ms() : answer.depart_unix_ms() + arrival_ms;
+    const int64_t leaves_ms = leg.arrival_ms() - leg.duration_ms();
+    const int64_t departure =
+        index == 0 && leaves_ms == 0 ? request.depart_unix_ms() : answer.depart_unix_ms() + leaves_ms;
     sim::pb::RecordLine alone = leg_of_tour(call, index, first, departure);
     Result<Coverage> own = check(under, alone);
     const auto check_if_no_route = [&](auto relax) {
@@ -136,16 +163,8 @@ Result<Coverage> SnapshotChecker::check_tour(const Under& under, const sim::pb::
     if (!own) return error(own.error().code, "the leg from points[{}]: {}", index, own.error().message);
     all = {all.pairs + own->pairs, 0, all.crosses_regions || own->crosses_regions};
     first += static_cast<int>(leg.segment_count());
-    distance_m += leg.distance_m();
-    driving_ms += leg.duration_ms();
-    arrival_ms += leg.duration_ms();
-    if (arrival_ms != leg.arrival_ms())
-      return error(Code::kDataLoss, "leg {} arrives after {} ms, not {}", index, arrival_ms, leg.arrival_ms());
   }
-  if (driving_ms != answer.duration_ms() || !(std::abs(distance_m - answer.distance_m()) < 0.005))
-    return error(Code::kDataLoss, "the route's time or length is not the sum of its legs'");
-  const auto last = under(MetricId::parse(answer.legs().rbegin()->metric()).value().of_costs());
-  return check_line(last->map, answer).map([&] { return all; });
+  return all;
 }
 
 Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::RecordLine& call) {

@@ -35,8 +35,10 @@ class SnapshotChecker {
   Result<Coverage> check(const Under& under, const sim::pb::RecordLine& call);
 
  private:
-  // A route with dwells. Each leg must be right as a trip that leaves after the stop before it.
+  // A route with dwells.
   Result<Coverage> check_tour(const Under& under, const sim::pb::RecordLine& call);
+  // Under version 6 of the rule, each leg must be right as a trip that leaves after the stop before it.
+  Result<Coverage> check_lone_legs(const Under& under, const sim::pb::RecordLine& call);
   void use(const map::Map& map);
 
   SharedArrivals& shared_;
