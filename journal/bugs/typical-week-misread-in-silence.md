@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model).
 **Test.** `WeekTest.AVendorsWeekGoesByItsHeaderAndLosesNoRowBeforeItsFirstSoundOne`.
 
 **Cost and wrong turns.** Only English names of days are known. The tester also saw this reader refuse decimal commas and joined files, which it still does, with an error.
+
+**Widened.** A header whose days are out of order, as when the week begins at 04:00, is now refused, and so is a leading row whose node is a word such as `#N/A`. Decimal commas, bars, a trailing separator and joined files work. `WeekTest.AVendorsFileIsReadByItsHeaderOrRefused` shows it.

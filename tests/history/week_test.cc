@@ -372,6 +372,30 @@ TEST_P(WeekTest, AVendorsWeekGoesByItsHeaderAndLosesNoRowBeforeItsFirstSoundOne)
   EXPECT_THROW(source_of("1.23457E+11,1.23457E+11,12\n65,66", 1), Failure);
 }
 
+TEST_P(WeekTest, AVendorsFileIsReadByItsHeaderOrRefused) {
+  constexpr std::array kDays{"Sun", "Mon", "Tue", "Wed", "Thu", "Fri", "Sat"};
+  // Each day has a speed of its own.
+  const auto file = [&](std::string header, std::string row, int first_hour, char separator = ',') {
+    for (int hour = first_hour; hour < first_hour + 168; ++hour) {
+      header += fmt::format("{}{} {:02}:00", separator, kDays[hour / 24 % 7], hour % 24);
+      row += fmt::format("{}{}{}5", separator, 10 + hour / 24 % 7, separator == ';' ? ',' : '.');
+    }
+    return fmt::format("{}\n{}{}\n", header, row, separator);
+  };
+  // The source is a hash of the rows as they were read.
+  const auto read = [&](const std::string& text) {
+    return ingest::TypicalSpeeds{town_.map(), LineReader::of_text(text, "file")}.source();
+  };
+  const std::string plain = file("from_osm_node,to_osm_node", "65,66", 0);
+  for (int day = 1; day < 7; ++day) EXPECT_EQ(read(file("a,b", "65,66", 24 * day)), read(plain));
+  EXPECT_EQ(read(file("to_osm_node,from_osm_node", "66,65", 0)), read(plain));
+  EXPECT_EQ(read("Typical speeds\n" + file("From;To", "65;66", 0, ';')), read(plain));
+  EXPECT_EQ(read(plain + file("to|from", "66|65", 24, '|')), read(plain + plain));
+  EXPECT_THROW(read(file("from,to", "65,66", 4)), Failure);
+  const std::string row = plain.substr(plain.find('\n') + 1);
+  for (const char* spoilt : {"1.23457E+11", "#N/A"}) EXPECT_THROW(read(spoilt + row.substr(2) + row), Failure);
+}
+
 TEST_P(WeekTest, AVendorsSharpRushKeepsItsEdges) {
   std::string row = "65,66";
   for (int hour = 0; hour < 168; ++hour) row += hour % 24 / 2 == 4 ? ",7.2" : ",36";

@@ -1,7 +1,5 @@
 #include "ingest/history/typical_speeds.h"
 
-#include <charconv>
-
 #include "base/hash.h"
 #include "base/text.h"
 #include "ingest/overrides/road_choice.h"
@@ -17,66 +15,114 @@ struct Row {
   std::array<float, size_t{7} * history::kSlotsInDay> hours_per_km{};
 };
 
-bool parse(std::string_view cell, auto& number) {
-  cell.remove_prefix(std::min(cell.find_first_not_of(" \""), cell.size()));
-  cell = cell.substr(0, cell.find_last_not_of(" \"") + 1);
-  const auto [end, problem] = std::from_chars(cell.begin(), cell.end(), number);
-  return problem == std::errc{} && end == cell.end();
-}
+using Cells = std::vector<std::string_view>;
 
-// What a header says of the rows below it.
+constexpr std::array<size_t, 4> kSpeedCounts{168, 336, 672, 2016};
+constexpr std::array<std::string_view, 7> kDays{"sun", "mon", "tue", "wed", "thu", "fri", "sat"};
+
+// This is what a header says of the rows after it.
 struct Layout {
   bool has_to_first = false;
-  // This counts from Sunday.
+  // It counts from Sunday.
   size_t first_day = 0;
 };
 
-Layout layout_of(std::span<const std::string_view> header) {
-  constexpr std::array<std::string_view, 7> kDays{"sun", "mon", "tue", "wed", "thu", "fri", "sat"};
-  if (header.size() < 3) return {};
-  const std::string first_speed = simplified(header[2]);
-  const auto* const day =
-      std::ranges::find_if(kDays, [&](auto name) { return first_speed.find(name) != std::string::npos; });
-  return {.has_to_first = simplified(header[0]).starts_with("to") && simplified(header[1]).starts_with("from"),
-          .first_day = static_cast<size_t>(day - kDays.begin()) % kDays.size()};
+// Commas part the cells only if nothing else does, as they may be decimal commas.
+Cells cells_of(std::string_view line) {
+  const size_t other = line.find_first_of(";\t|");
+  Cells cells = split(line, other == std::string_view::npos ? ',' : line[other]);
+  for (std::string_view& cell : cells) {
+    cell.remove_prefix(std::min(cell.find_first_not_of(" \""), cell.size()));
+    cell = cell.substr(0, cell.find_last_not_of(" \"") + 1);
+  }
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  return cells;
 }
 
-Result<Row> parse_row(std::span<const std::string_view> cells, const Layout& layout) {
-  Row row;
-  if (cells.size() < 2 || !parse(cells[0], row.from) || !parse(cells[1], row.to))
-    return error(Code::kInvalidArgument, "a row must start with two OSM nodes");
-  if (layout.has_to_first) std::swap(row.from, row.to);
-  const size_t count = cells.size() - 2;
-  constexpr std::array<size_t, 4> kCounts{168, 336, 672, 2016};
-  if (std::ranges::count(kCounts, count) == 0)
-    return error(Code::kInvalidArgument, "the row has {} speeds, and a week has 168, 336, 672 or 2016", count);
-  const size_t steps_in_slot = kCounts.back() / row.hours_per_km.size();
-  for (size_t step = 0; step < kCounts.back(); ++step) {
-    const size_t cell = 2 + step * count / kCounts.back();
-    float kmh = 0;
-    if (!parse(cells[cell], kmh) || !(kmh >= 0 && kmh <= kMostKmh))
-      return error(Code::kInvalidArgument, "column {} is no speed from 0 to {} km/h", cell + 1, kMostKmh);
-    row.hours_per_km[step / steps_in_slot] += 1 / (std::max(kmh, 1.F) * static_cast<float>(steps_in_slot));
+std::optional<float> decimal_in(std::string_view cell) {
+  std::string digits{cell};
+  std::ranges::replace(digits, ',', '.');
+  return parse_number<float>(digits);
+}
+
+bool starts_with_any(std::string_view cell, std::initializer_list<std::string_view> words) {
+  return std::ranges::any_of(words,
+                             [name = simplified(cell)](std::string_view word) { return name.starts_with(word); });
+}
+bool names_from(std::string_view cell) { return starts_with_any(cell, {"from", "start", "source"}); }
+bool names_to(std::string_view cell) { return starts_with_any(cell, {"to", "end", "target"}); }
+
+bool names_both_nodes(const Cells& cells) {
+  return cells.size() >= 2 &&
+         ((names_from(cells[0]) && names_to(cells[1])) || (names_to(cells[0]) && names_from(cells[1])));
+}
+
+// A header may number its columns, but it has no run of numbers that could be a week's speeds.
+bool could_be_a_row(const Cells& cells) {
+  std::vector<float> numbers;
+  for (const std::string_view cell : cells) {
+    if (const std::optional<float> number = decimal_in(cell)) numbers.push_back(*number);
   }
-  std::ranges::rotate(row.hours_per_km, row.hours_per_km.end() - layout.first_day * history::kSlotsInDay);
+  const bool only_rise = std::ranges::adjacent_find(numbers, std::greater_equal{}) == numbers.end();
+  return decimal_in(cells[0]) || (numbers.size() >= kSpeedCounts.front() && !only_rise);
+}
+
+Result<Layout> read_header(const Cells& cells) {
+  Layout layout{.has_to_first = names_both_nodes(cells) && names_to(cells[0])};
+  std::vector<size_t> days;
+  for (size_t column = 2; column < cells.size(); ++column) {
+    const std::string name = simplified(cells[column]);
+    const auto* day = std::ranges::min_element(kDays, {}, [&](std::string_view one) { return name.find(one); });
+    if (name.find(*day) == std::string::npos) break;
+    days.push_back(day - kDays.begin());
+  }
+  if (!days.empty()) layout.first_day = days.front();
+  if (std::ranges::count(kSpeedCounts, days.size()) == 0) return layout;
+  for (size_t at = 0; at < days.size(); ++at) {
+    if (days[at] == (layout.first_day + at * kDays.size() / days.size()) % kDays.size()) continue;
+    return error(Code::kInvalidArgument, "column {} is out of order; the speeds must run through whole days from 00:00",
+                 at + 3);
+  }
+  return layout;
+}
+
+Result<Row> read_row(const Cells& cells, Layout layout) {
+  const std::optional<int64_t> first = parse_number<int64_t>(cells[0]);
+  const std::optional<int64_t> second = cells.size() < 2 ? std::nullopt : parse_number<int64_t>(cells[1]);
+  if (!first || !second) return error(Code::kInvalidArgument, "a row must start with two OSM nodes, as whole numbers");
+  Row row{layout.has_to_first ? *second : *first, layout.has_to_first ? *first : *second};
+  const size_t count = cells.size() - 2;
+  if (std::ranges::count(kSpeedCounts, count) == 0)
+    return error(Code::kInvalidArgument, "the row has {} speeds, and a week has 168, 336, 672 or 2016", count);
+  const size_t slots = row.hours_per_km.size();
+  const size_t steps_in_slot = kSpeedCounts.back() / slots;
+  const size_t steps_in_cell = kSpeedCounts.back() / count;
+  for (size_t cell = 0; cell < count; ++cell) {
+    const float kmh = decimal_in(cells[2 + cell]).value_or(-1);
+    if (!(kmh >= 0 && kmh <= kMostKmh))
+      return error(Code::kInvalidArgument, "column {} is no speed from 0 to {} km/h", cell + 3, kMostKmh);
+    for (size_t step = cell * steps_in_cell; step < (cell + 1) * steps_in_cell; ++step) {
+      const size_t slot = (step / steps_in_slot + layout.first_day * history::kSlotsInDay) % slots;
+      row.hours_per_km[slot] += 1 / (std::max(kmh, 1.F) * static_cast<float>(steps_in_slot));
+    }
+  }
   return row;
 }
 
+// Titles may come before the first row. A later header, as where files were joined, holds for the rows after it.
 std::vector<Row> read_rows(LineReader lines) {
   std::vector<Row> rows;
   Layout layout;
   while (const std::optional<std::string_view> line = lines.next()) {
-    if (line->find_first_not_of(" \t,;") == std::string_view::npos) continue;
-    const std::vector<std::string_view> cells =
-        split(*line, (*line)[std::min(line->find_first_of(",;\t"), line->size() - 1)]);
-    // A title or a header starts with a word. A node that a spreadsheet has spoilt still starts with a number.
-    if (double number = 0; rows.empty() && !parse(cells[0], number)) {
-      layout = layout_of(cells);
-      continue;
+    const Cells cells = cells_of(*line);
+    if (cells.empty()) continue;
+    Result<> read;
+    if (names_both_nodes(cells) || (rows.empty() && !could_be_a_row(cells))) {
+      if (cells.size() > 1) read = read_header(cells).map([&](Layout given) { layout = given; });
+    } else {
+      read = read_row(cells, layout).map([&](const Row& row) { rows.push_back(row); });
     }
-    const Result<Row> row = parse_row(cells, layout);
-    if (!row) fail(row.error().code, "{} line {}: {}", lines.name(), lines.line_number(), row.error().message);
-    rows.push_back(*row);
+    if (!read) fail(read.error().code, "{} line {}: {}", lines.name(), lines.line_number(), read.error().message);
   }
   return rows;
 }
