@@ -53,9 +53,13 @@ const Command kForget{"members forget", "Say that removed ingest nodes, or voter
 Result<std::set<std::string>> forget_voters(const net::LoopThread& caller, const std::string& url,
                                             const snapshot::pb::ForgetVotersRequest& request) {
   std::set<std::string> names;
+  // A voter that has only just stopped is not silent yet. After a salvage, the node itself allows for that.
+  const Instant silent_by =
+      BootClock::now() + (request.after_salvage() ? 0s : snapshot::Contacts::kUnansweredAfter + 1s);
   for (const Instant deadline = BootClock::now() + kSavedWithin;; std::this_thread::sleep_for(kVotersPollPeriod)) {
+    const bool has_waited = BootClock::now() >= silent_by;
     const auto reply = caller.call(url, snapshot::kForgetVoters, request, kVotersCallTimeout);
-    if (reply && reply->unsaved().empty()) return names;
+    if (reply && reply->unsaved().empty() && has_waited) return names;
     if (!reply && (!may_pass(reply.error()) || BootClock::now() > deadline)) return error_of(reply);
     if (BootClock::now() > deadline) {
       return error(Code::kUnavailable, "it is not saved yet; is a majority of ingest nodes up?");

@@ -182,7 +182,8 @@ class VotersTest(Voters):
         self.assertIn(f"the ingest nodes are now {self.cluster.nodes[new[0]].url}", self.fails_to_hand_over(new))
         self.cluster.stop(self.ingest)
         forget = ["members", "forget", "--json"]
-        forgotten = wait_for("their silence", lambda: json.loads(self.command(new[0], *forget).stdout)["forgotten"])
+        forgotten = json.loads(self.command(new[0], *forget).stdout)["forgotten"]
+        self.assertTrue(forgotten)
         self.assertLessEqual(set(forgotten), set(self.ingest))
         self.cluster.send(self.queries, signal.SIGCONT)
         self.wait_for_switches(self.queries[0])
