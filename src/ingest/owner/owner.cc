@@ -384,6 +384,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   snapshot::set_vendors(week.vendors, std::move(week.yielded), draft.seal);
   draft.needs_no_loan = std::move(week.needs_no_loan);
+  if (!std::ranges::equal(week.week.offers(), call.request().previous().week().offers())) sealer_->note_import();
   std::map<RegionId, std::string> news = std::move(draft.news);
   if (!call.request().lenders().empty() || traffic::is_lender(map_, region_)) {
     draft.seal.set_complete_stamp_ms(draft.complete_as_of

@@ -100,6 +100,9 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
   if (last_.estimate.speeds.empty()) steady_.note_jams(draft.jammed_before);
   if (draft.estimate.speeds.size() >= traffic::SteadySpeeds::kLeastSegments) {
     pass_changes_of(vendors_among(overrides));
+    if (has_import_.exchange(false)) {
+      for (uint32_t index = 0; index < draft.estimate.speeds.size(); ++index) steady_.let_pass(index);
+    }
     hold_steady(steady_, draft);
   }
   last_ = std::move(draft);

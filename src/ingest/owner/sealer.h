@@ -42,6 +42,8 @@ class Sealer {
   void set_level(FeatureLevel level) { level_ = level; }
   // The region's, started or not. The seals that follow tell where jams prevail over them.
   void set_speed_files(std::vector<OverrideSpeeds> files);
+  // The next seal holds back no change, as a command waits for the import that it has. Any thread may call it.
+  void note_import() { has_import_ = true; }
   // For the draft that is to meet this request.
   Keeping keeping_for(const snapshot::pb::SealRequest& request);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
@@ -64,6 +66,7 @@ class Sealer {
   const map::Map map_;
   const RegionId region_;
   std::atomic<FeatureLevel> level_ = kOwnFeatureLevel;
+  std::atomic<bool> has_import_ = false;
   std::mutex mutex_;
   // This draft has steady speeds.
   Draft last_;
