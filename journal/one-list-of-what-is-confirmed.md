@@ -40,3 +40,11 @@ A table holds the sums of many files, so one import cannot be taken out of it. T
 
 Taking the whole week of the side with the higher generation would have been shorter, but it drops the other side's imports in silence. Keeping the store stopped would not help where nobody has seen the fork.
 A repeated import that only taught a new map's roads adds no source, so it is not brought back. Importing the file again mends that.
+
+## The wider ledger
+
+`WideLedger.*` adds removals, imports, batches, drains, switches, roll-backs and backups to the ledger's faults. The clocks step 8 hours ahead and back, and the cluster begins at level 2, 3 or 4. Each backup is restored into a new cluster, whose first snapshot is judged. Its nodes only report the older levels, so the old programs themselves are left to `last_release_test.py`.
+
+Its first 130 seeds found the backup that lacked lapsed overrides, which a tester had found too, and [a new crash](bugs/ledger-covered-epoch-crashes-node.md).
+They also showed two limits of level 2, which the ledger now allows for. Its ids are not paced, so the two sides of a fork can draw the same one, and runs without anchors therefore begin at level 3. And its notes name no era, so a query node cannot tell two salvaged stores apart.
+Without anchors the ledger does not ask for drains, batches or orders about maps that no snapshot in service had.

@@ -1,11 +1,15 @@
-// Random restores, salvages, changes of members and cuts, against a ledger of the overrides that were confirmed. The
+// Random restores, salvages, changes of members and cuts, against a ledger of what was confirmed. The
 // ledger knows only what a caller and an operator would. KESTREL_SEEDS=1-2000 runs more seeds.
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
 #include "client/methods.h"
-#include "ingest/simulated_cluster.h"
+#include "cluster/methods.h"
+#include "ingest/imports.h"
+#include "ingest/saved_backup.h"
+#include "snapshot/format.h"
+#include "snapshot/methods.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/service/switcher.h"
 #include "store/replica/storage.h"
@@ -32,10 +36,69 @@ enum class Faults {
   kHarsh,
 };
 
+enum class Work {
+  kOverrides,
+  // It adds removals, imports, batches, drains, switches, roll-backs and backups. The clocks step, and the cluster may
+  // begin at the level of either of the last two releases.
+  kAll,
+};
+
+enum class Kind { kOverride, kRemoval, kImport, kMapOrder, kBatch, kDrain };
+
+struct Entry {
+  Kind kind = Kind::kOverride;
+  // This is the name of the override or the node, or the batch's receipt.
+  std::string name;
+  // This is the file's mark, or the version of the order about maps.
+  uint64_t number = 0;
+  // The query node had it in its folder when it was confirmed.
+  bool is_witnessed = false;
+  // An operator has accepted a loss since.
+  bool may_be_lost = false;
+};
+
+// A manifest does not show a batch by itself.
+bool has_entry(const snapshot::pb::Manifest& manifest, const std::set<uint32_t>& imports, const Entry& entry) {
+  const snapshot::pb::Override* found = snapshot::find_override(manifest.overrides(), entry.name);
+  const bool holds = found != nullptr && snapshot::is_active(*found);
+  switch (entry.kind) {
+    case Kind::kOverride:
+      return holds;
+    case Kind::kRemoval:
+      return !holds;
+    case Kind::kImport:
+      return imports.contains(entry.number);
+    case Kind::kMapOrder:
+      return manifest.maps().order().last_switch().version() >= entry.number;
+    case Kind::kDrain:
+      return std::ranges::count(manifest.drained(), entry.name) > 0;
+    case Kind::kBatch:
+      break;
+  }
+  return false;
+}
+
+// A backup, with the entries that it must have.
+struct LedgerBackup {
+  SavedBackup saved;
+  std::vector<Entry> entries;
+};
+
+// Below level 3 a snapshot's id is not paced, so the two sides of a fork can draw the same one. Only anchors prevent
+// that.
+FeatureLevel first_level(uint64_t seed, Guard guard, Work work) {
+  if (work != Work::kAll) return kOwnFeatureLevel;
+  return std::max<FeatureLevel>(kOwnFeatureLevel - seed % 3, guard == Guard::kWitness ? 3 : 2);
+}
+
 class LedgerRun {
  public:
-  LedgerRun(uint64_t seed, Guard guard, Faults faults)
-      : guard_(guard), is_harsh_(faults == Faults::kHarsh), cluster_(seed, seed % (is_harsh_ ? 2 : 4) == 0 ? 5 : 3) {
+  LedgerRun(uint64_t seed, Guard guard, Faults faults, Work work)
+      : guard_(guard),
+        is_harsh_(faults == Faults::kHarsh),
+        does_all_(work == Work::kAll),
+        cluster_(seed, seed % (is_harsh_ ? 2 : 4) == 0 ? 5 : 3, timers::kSnapshotPeriod, {},
+                 first_level(seed, guard, work)) {
     cluster_.history.allow_fork();
     cluster_.drivers.sending = false;
     cluster_.query->kill();
@@ -47,11 +110,15 @@ class LedgerRun {
     }
     // The feature level rises only once a query node has been seen for a while.
     KESTREL_CHECK(world_.run_until([&] { return SimulatedCluster::switched_to(witness_) != 0; }, 1min));
+    if (does_all_) cluster_.place_both_maps(true);
   }
+
+  const std::vector<LedgerBackup>& backups() const { return backups_; }
 
   // Gives how often each thing happened.
   std::map<std::string, size_t> run() {
     for (size_t episodes = 2 + random_.below(3); episodes > 0; --episodes) {
+      do_other_work();
       random_.chance(0.7) ? restore_amid_faults() : lose_most_disks();
       while (is_harsh_ && random_.chance(0.4)) restore_amid_faults();
       for (size_t steps = random_.below(5); steps > 0; --steps) take_any_step();
@@ -61,18 +128,11 @@ class LedgerRun {
       follow_runbook();
       check_ledger();
     }
+    if (does_all_) end_with_a_backup();
     return counts_;
   }
 
  private:
-  struct Entry {
-    std::string name;
-    // The query node had it in its folder when it was confirmed.
-    bool is_witnessed = false;
-    // An operator has accepted a loss since.
-    bool may_be_lost = false;
-  };
-
   // The store that a node takes itself to be in. A salvage begins a new era, so the same voters do not make the same
   // store again when they are added back.
   struct Store {
@@ -119,12 +179,177 @@ class LedgerRun {
     request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
     const std::string noted = last_noted();
     if (!cluster_.call(machine(node), client::kSetOverride, request)) return false;
-    spdlog::info("ledger: {} confirmed {}", machine(node).url(), request.name());
-    const bool is_excused = given_up_.contains(node) && given_up_.at(node) == store_of(node);
-    if (is_excused) note("confirmed by given-up nodes");
-    ledger_.push_back({request.name(), last_noted() != noted, is_excused});
-    ++counts_["confirmed"];
+    enter(node, {.name = request.name(), .is_witnessed = last_noted() != noted});
     return true;
+  }
+
+  void enter(size_t node, Entry entry) {
+    spdlog::info("ledger: {} confirmed {} {}", machine(node).url(), entry.name, entry.number);
+    entry.may_be_lost = given_up_.contains(node) && given_up_.at(node) == store_of(node);
+    if (entry.may_be_lost) note("confirmed by given-up nodes");
+    // Below level 3 a query node's note names no era, so it cannot tell two salvaged stores apart.
+    const snapshot::WitnessedOrders& noted = cluster_.query_folders[0].orders;
+    if (does_all_ && has_rivals_ && !noted.empty() && !noted.front().has_era()) entry.is_witnessed = false;
+    ledger_.push_back(std::move(entry));
+    ++counts_["confirmed"];
+  }
+
+  // It is blank while the query node is down.
+  snapshot::pb::Manifest in_service() {
+    wait(0s);
+    snapshot::pb::Manifest manifest;
+    if (const SnapshotId id = witness_.is_up() ? SimulatedCluster::switched_to(witness_) : 0; payloads_.contains(id))
+      KESTREL_CHECK(manifest.ParseFromString(payloads_.at(id)));
+    return manifest;
+  }
+
+  // A removal that fails may have been made, so the override is no longer expected either way.
+  void remove_through(size_t node) {
+    const auto found = std::ranges::find(ledger_, Kind::kOverride, &Entry::kind);
+    if (found == ledger_.end()) return;
+    v1::RemoveOverrideRequest request;
+    request.set_name(found->name);
+    ledger_.erase(found);
+    const std::string noted = last_noted();
+    const auto reply = cluster_.call(machine(node), client::kRemoveOverride, request);
+    if (!reply || !reply->was_listed()) return;
+    enter(node, {.kind = Kind::kRemoval, .name = request.name(), .is_witnessed = last_noted() != noted});
+    note("removal");
+  }
+
+  // As for the command, an import is confirmed once it is in service.
+  void import_through(size_t node) {
+    const snapshot::pb::Manifest before = in_service();
+    const uint32_t mark = ++orders_;
+    if (before.id() == 0 || !offer_import(cluster_, machine(node), before, mark)) return;
+    for (int looks = 0; looks < 20; ++looks) {
+      wait(1s);
+      const snapshot::pb::Manifest now = in_service();
+      if (now.id() <= before.id() || !imports_in(now, blobs_on_disks(cluster_)).contains(mark)) continue;
+      enter(node, {.kind = Kind::kImport, .name = "import", .number = mark, .is_witnessed = true});
+      return note("import");
+    }
+  }
+
+  void change_maps_through(size_t node) {
+    snapshot::pb::OrderMapRequest request;
+    request.set_stage(SimulatedCluster::next_map().id());
+    if (!cluster_.call(machine(node), snapshot::kOrderMap, request)) return;
+    wait(6s);
+    const auto drawn = cluster_.call(machine(node), client::kDrawVersion, {});
+    if (!drawn) return;
+    request.set_version(drawn->version());
+    const std::string was = in_service().map();
+    was == request.stage() ? request.set_roll_back(true) : request.set_switch_to(SimulatedCluster::next_map().id());
+    if (!cluster_.call(machine(node), snapshot::kOrderMap, request)) return;
+    // What the query node has noted may be only the order's proposal.
+    enter(node, {.kind = Kind::kMapOrder, .name = "maps", .number = request.version()});
+    wait(world_.between(0s, 40s));
+    if (const std::string is = in_service().map(); is != was && !is.empty() && !was.empty())
+      note(request.roll_back() ? "roll-back" : "switch");
+  }
+
+  // An anchor may miss the last moments of batches before a power cut.
+  void push_through(size_t node) {
+    v1::PushProbesRequest request;
+    v1::Probe& probe = *request.add_probes();
+    probe.set_driver("one");
+    probe.set_unix_ms(machine(node).unix_ms());
+    probe.set_lon(10.001);
+    probe.set_lat(45);
+    const auto reply = cluster_.call(machine(node), client::kPushProbes, request);
+    if (!reply || reply->accepted() == 0) return;
+    enter(node, {.kind = Kind::kBatch, .name = reply->receipt()});
+    note("batch");
+    wait(1s);
+  }
+
+  void drain_through(size_t node) {
+    cluster::pb::DrainRequest request;
+    request.set_node(cluster_.traffic[1]->url());
+    for (int tries = 0; tries < 10; ++tries, wait(1s)) {
+      const auto reply = cluster_.call(machine(node), cluster::kDrain, request);
+      if (!reply) return;
+      if (!reply->saved()) continue;
+      enter(node, {.kind = Kind::kDrain, .name = request.node()});
+      return note("drain");
+    }
+  }
+
+  // A backup is judged only where no part of the store can have lost anything unnoticed.
+  bool back_up_through(size_t node, bool has_just_checked = false) {
+    if (!has_just_checked && (guard_ == Guard::kWitness || has_rivals_ || !given_up_.empty())) return false;
+    Result<SavedBackup> saved = save_backup(cluster_, machine(node));
+    if (!saved) return false;
+    LedgerBackup& backup = backups_.emplace_back(std::move(*saved));
+    std::ranges::copy_if(ledger_, std::back_inserter(backup.entries), [](const Entry& entry) {
+      return !entry.may_be_lost &&
+             (entry.kind == Kind::kOverride || entry.kind == Kind::kRemoval || entry.kind == Kind::kImport);
+    });
+    note(clocks_ahead_ == 0s ? "backup" : "backup under fast clocks");
+    return true;
+  }
+
+  void end_with_a_backup() {
+    check_ledger();
+    if (random_.chance(0.5)) set_clocks_ahead(8h);
+    wait(15s);
+    const auto stores = working_stores();
+    EXPECT_TRUE(!stores.empty() && back_up_through(stores.begin()->second, /*has_just_checked=*/true));
+  }
+
+  // The longer step passes the end of every override. The clocks must not step in an upgrade from 0.10.0.
+  void set_clocks_ahead(Duration ahead) {
+    if (ahead == clocks_ahead_ || (ahead != 0s && snapshot::level_of(in_service()) < 3)) return;
+    for (Machine* node : cluster_.ingest) node->step_calendar(ahead - clocks_ahead_);
+    clocks_ahead_ = ahead;
+    note("step of the clocks");
+  }
+
+  // The nodes that are down are upgraded when they start.
+  void upgrade() {
+    if (cluster_.level == kOwnFeatureLevel) return;
+    note(fmt::format("upgrade from level {}", std::exchange(cluster_.level, kOwnFeatureLevel)));
+    std::vector<Machine*> all = cluster_.ingest;
+    all.insert(all.end(), {cluster_.traffic[0], cluster_.traffic[1], &witness_});
+    for (Machine* node : all) {
+      if (!node->is_up()) continue;
+      node->kill();
+      node->start();
+      wait(3s);
+    }
+  }
+
+  void do_other_work() {
+    for (size_t steps = does_all_ ? random_.below(5) : 0; steps > 0; --steps) {
+      const size_t node = any_node();
+      switch (random_.below(10)) {
+        case 0:
+          remove_through(node);
+          break;
+        case 1:
+          change_maps_through(node);
+          break;
+        case 2:
+          push_through(node);
+          break;
+        case 3:
+          drain_through(node);
+          break;
+        case 4:
+          back_up_through(node);
+          break;
+        case 5:
+          set_clocks_ahead(clocks_ahead_ == 0s ? 8h : 0h);
+          wait(world_.between(0s, 15s));
+          break;
+        case 6:
+          upgrade();
+          break;
+        default:
+          import_through(node);
+      }
+    }
   }
 
   // A call that timed out may have taken effect.
@@ -211,6 +436,7 @@ class LedgerRun {
     if (random_.chance(0.3)) machine(other(size() - 1)).cut_power();
     machine(other(size() - 1)).start();
     wait(world_.between(0s, 3s));
+    do_other_work();
     close_through(random_.chance(0.5) ? restored : other(size() - 1));
     for (size_t steps = random_.chance(0.6) ? 0 : random_.below(4); steps > 0; --steps) take_any_step();
     if (random_.chance(0.5)) close_through(restored);
@@ -225,6 +451,7 @@ class LedgerRun {
     for (size_t step = 0; step <= size() / 2; ++step) machine(other(step)).start();
     note("restore");
     wait(world_.between(2s, 20s));
+    do_other_work();
     if (is_harsh_) go_on_after_restore(restored);
   }
 
@@ -284,6 +511,8 @@ class LedgerRun {
     world_.network().mend_all();
     for (Machine* node : cluster_.ingest) node->start();
     witness_.start();
+    set_clocks_ahead(0s);
+    upgrade();
     wait(30s);
   }
 
@@ -344,14 +573,24 @@ class LedgerRun {
                                            ? SimulatedCluster::store_status(machine(node))->newest_on_disk->payload
                                            : payloads_.at(SimulatedCluster::switched_to(witness_))));
     const bool is_sure_of_all = guard_ != Guard::kWitness && !has_rivals_;
+    const std::set<uint32_t> imports = imports_in(served, blobs_on_disks(cluster_));
     for (Entry& entry : ledger_) {
-      const bool is_served = snapshot::find_override(served.overrides(), entry.name) != nullptr;
+      const bool is_served = entry.kind == Kind::kBatch ? is_kept(node, entry.name) : has_entry(served, imports, entry);
       EXPECT_TRUE(is_served || entry.may_be_lost || !(is_sure_of_all || entry.is_witnessed))
-          << entry.name << " was confirmed, and is lost unnoticed";
-      // What a query node has been served is no longer excused, and what is gone is judged only once.
-      entry = {entry.name, is_served, !is_served};
+          << entry.name << ' ' << entry.number << " was confirmed, and is lost unnoticed";
+      // What a query node has been served is no longer excused, and what is gone is judged only once. After a fork,
+      // neither a drain nor every batch comes back.
+      entry.is_witnessed = is_served && entry.kind != Kind::kBatch && entry.kind != Kind::kDrain;
+      entry.may_be_lost = !is_served;
       ++counts_[is_served ? "served" : "given up"];
     }
+  }
+
+  bool is_kept(size_t node, const std::string& receipt) {
+    v1::CheckReceiptRequest request;
+    request.set_receipt(receipt);
+    const auto reply = cluster_.call(machine(node), client::kCheckReceipt, request);
+    return reply && reply->snapshot_id() != 0;
   }
 
   // Leaves one store of all nodes.
@@ -389,6 +628,7 @@ class LedgerRun {
 
   const Guard guard_;
   const bool is_harsh_;
+  const bool does_all_;
   SimulatedCluster cluster_;
   simulation::World& world_ = cluster_.world;
   Random& random_ = world_.random();
@@ -397,6 +637,8 @@ class LedgerRun {
   // The voters that a salvage has left out and that were not emptied, each with the store as it was before. If they are
   // started against the runbook, and make a majority of that store, what they confirm in it is given up too.
   std::map<size_t, Store> given_up_;
+  std::vector<LedgerBackup> backups_;
+  Duration clocks_ahead_{0};
   int orders_ = 0;
   bool has_rivals_ = false;
   bool has_salvaged_ = false;
@@ -405,11 +647,25 @@ class LedgerRun {
   std::map<std::string, size_t> counts_;
 };
 
-void run_ledger(Guard guard, Faults faults = Faults::kUsual) {
+void restore_and_check(uint64_t seed, const LedgerBackup& backup) {
+  SimulatedCluster cluster{seed, 3, timers::kSnapshotPeriod, backup.saved.hash};
+  const snapshot::pb::Manifest first = restore_backup(cluster, backup.saved);
+  const std::set<uint32_t> imports = imports_in(first, blobs_on_disks(cluster));
+  for (const Entry& entry : backup.entries)
+    EXPECT_TRUE(has_entry(first, imports, entry)) << entry.name << ' ' << entry.number << " is not restored";
+}
+
+void run_ledger(Guard guard, Faults faults = Faults::kUsual, Work work = Work::kOverrides) {
   std::map<std::string, size_t> totals;
-  for (const uint64_t seed : simulation::seeds(4)) {
+  for (const uint64_t seed : simulation::seeds(work == Work::kAll ? 3 : 4)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    for (const auto& [what, count] : LedgerRun{seed, guard, faults}.run()) totals[what] += count;
+    std::vector<LedgerBackup> backups;
+    {
+      LedgerRun run{seed, guard, faults, work};
+      for (const auto& [what, count] : run.run()) totals[what] += count;
+      backups = run.backups();
+    }
+    for (const LedgerBackup& backup : backups) restore_and_check(seed, backup);
   }
   fmt::print("{}\n", totals);
   EXPECT_GT(totals["served"], 0);
@@ -420,6 +676,8 @@ TEST(Ledger, AgreesInAllThatWasWitnessedWhenMachinesAreRestored) { run_ledger(Gu
 TEST(Ledger, AgreesWhenMachinesAreRestoredAndRestartCautiously) { run_ledger(Guard::kCautiousRestart); }
 TEST(Ledger, AgreesUnderHarshFaultsWithAnchors) { run_ledger(Guard::kAnchor, Faults::kHarsh); }
 TEST(Ledger, AgreesUnderHarshFaultsWithOnlyAQueryNode) { run_ledger(Guard::kWitness, Faults::kHarsh); }
+TEST(WideLedger, AgreesWhenVolumesAreRestored) { run_ledger(Guard::kAnchor, Faults::kUsual, Work::kAll); }
+TEST(WideLedger, AgreesInAllThatWasWitnessed) { run_ledger(Guard::kWitness, Faults::kUsual, Work::kAll); }
 
 }  // namespace
 }  // namespace kestrel::ingest
