@@ -6,6 +6,7 @@
 #include "closures/ties.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
+#include "map/placing/just_past.h"
 #include "map/placing/snap_junction.h"
 #include "map/placing/waypoints.h"
 
@@ -288,6 +289,14 @@ std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBar
   if (pin.rule->version < 4 || !snap.drop_unless_all(is_cut_off) || std::ranges::none_of(snap.positions(), is_in_trap))
     return std::nullopt;
   return snap;
+}
+
+bool start_at_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& car, const map::Pin& pin,
+                       const map::Snap& snapped, map::Snap& start) {
+  if (start_at_stop(map, barriers, car, snapped, start)) return true;
+  if (!barriers.any()) return false;
+  map::Snap moved = snapped;
+  return waypoint_clear_of(map, barriers, pin, moved) && start_at_stop(map, barriers, car, moved, start);
 }
 
 }  // namespace kestrel::closures

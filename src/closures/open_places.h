@@ -30,4 +30,9 @@ bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, co
 std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin,
                                           map::Snap snap);
 
+// Starts a car at its next waypoint if it is just past that, be it where it was snapped or where it is moved to. See
+// map/placing/just_past.h. The start must be clear of the barriers. Returns whether it did so.
+bool start_at_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& car, const map::Pin& pin,
+                       const map::Snap& snapped, map::Snap& start);
+
 }  // namespace kestrel::closures

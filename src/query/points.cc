@@ -6,6 +6,7 @@
 #include "closures/open_places.h"
 #include "map/paging/pager.h"
 #include "map/placing/hints.h"
+#include "map/placing/just_past.h"
 #include "map/placing/waypoints.h"
 #include "query/hint_key.h"
 #include "query/kept_placings.h"
@@ -136,6 +137,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     Snapped& out = snapped[call];
     out.profile = calls[call].profile;
     out.heeded = 0;
+    out.second = calls[call].second;
     const map::Map& map = costs_.map().of(out.profile);
     // Until the hints are made, they hold their memories.
     out.hints.assign(calls[call].wants_hints ? lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()) : 0, {});
@@ -183,11 +185,13 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                              MovedPoints& moved) {
   if (role == Role::kStart) map::bind_to_restriction(costs.map(), costs.barriers, pins[point], snaps[point]);
+  if (!costs.barriers.any() && !second) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
   map::Snap& snap = snaps[point];
   const bool is_moved = costs.barriers.any() && clear(costs.map().of(profile), costs.barriers, pins[point], snap);
+  if (second && role == Role::kStart) start_at_second_point(costs);
   if (!is_moved) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
@@ -195,6 +199,17 @@ void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role rol
   entry.set_lon(snap.place.lon());
   entry.set_lat(snap.place.lat());
   entry.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
+}
+
+void Snapped::start_at_second_point(const overlay::Costs& costs) {
+  const map::Map& map = costs.map().of(profile);
+  if (second == Role::kWaypoint) {
+    closures::start_at_waypoint(map, costs.barriers, pins[0], pins[1], snaps[1], snaps[0]);
+  } else if (pins[0].leeway.stands) {
+    map::Snap end = snaps[1];
+    if (costs.barriers.any()) closures::end_clear_of(map, costs.barriers, pins[1], end);
+    if (const auto behind = map::end_just_behind(map, costs.barriers, pins[0], end, snaps[0])) snaps[0].add(*behind);
+  }
 }
 
 std::string problems_with_via_hints(const map::Map& map, const v1::Point& source, const map::SnapRule& rule) {

@@ -38,7 +38,11 @@ struct CallPoints {
       : lists{&call.points()},
         starts(1),
         wants_hints(call.with_positions() || call.with_segment_times()),
-        profile(profile_in(call)) {}
+        profile(profile_in(call)) {
+    // In a tour's leg, a dwell at the second point says that the vehicle goes on from there.
+    if (call.points_size() > 1)
+      second = call.points_size() > 2 || call.points(1).dwell_ms() != 0 ? Role::kWaypoint : Role::kEnd;
+  }
   // Takes the waypoints of one source's `via`.
   CallPoints(const Points& waypoints, Profile of_source)
       : lists{&waypoints}, starts(0), wants_hints(false), profile(of_source) {}
@@ -49,11 +53,14 @@ struct CallPoints {
   int starts;
   bool wants_hints;
   Profile profile;
+  // Only a route has this, which is the role of its second point.
+  std::optional<Role> second;
 };
 
 // A call's points on their roads, before barriers have moved any. It is good under the snapshot of its Placer.
 struct Snapped {
-  // Moves a point as the barriers and its trail require, and lists it in `moved` if its place has changed.
+  // Moves a point as the barriers and its trail require, and lists it in `moved` if its place has changed. A
+  // route's first point must come before its second, at which it starts if it is just past that.
   void clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                       MovedPoints& moved);
 
@@ -64,6 +71,11 @@ struct Snapped {
   std::vector<std::string> hints;
   // How many points' `previous_hint` is known to have been heeded.
   int heeded = 0;
+  // As in CallPoints.
+  std::optional<Role> second;
+
+ private:
+  void start_at_second_point(const overlay::Costs& costs);
 };
 
 // Places points under one snapshot. Borrows its costs.

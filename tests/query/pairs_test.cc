@@ -134,6 +134,100 @@ TEST(Pairs, AStopStaysForEveryDriverWhoCanGetToItAndGoOn) {
   EXPECT_GT(cut_off, 10);
 }
 
+TEST(Pairs, ADriverWhoStandsJustPastAStopIsAtThatStop) {
+  int just_past = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    if (town.random.chance(0.5)) closures.add_labels();
+    Formula formula{closures};
+    for (int trial = 0; trial < 30; ++trial) {
+      const map::Position place = town.any_position();
+      const map::Segment& road = town.map.segment(place.segment);
+      const uint64_t further = 65535 * town.random.below(1100) / std::max<uint32_t>(road.length_cm, 1);
+      v1::Point driver = point_on(
+          town.map, {place.segment, static_cast<uint16_t>(std::min<uint64_t>(place.offset + further, 65535))}, true);
+      driver.set_speed(0);
+      driver.set_accuracy(6);
+      const v1::Point stop = point_on(town.map, place, false), pickup = town.any_point();
+      const v1::Placement placed = closures.matrix(pair_of(driver, pickup)).source_positions(0);
+      const map::Snap own = outside_gates(town.map, closures.conditions().barriers, formula.own_place(stop));
+
+      v1::Point hinted = driver;
+      client::clear_hinted_fields(hinted);
+      hinted.set_hint(placed.hint());
+      const Result<v1::RouteResponse> route = closures.route({driver, stop, pickup}, 0, true);
+      const Result<v1::RouteResponse> to_stop = closures.route({driver, stop});
+      for (const v1::Point& source : {driver, hinted}) {
+        v1::MatrixRequest request = pair_of(source, pickup);
+        *request.mutable_sources(0)->add_via() = stop;
+        *request.add_sources() = source;
+        *request.add_targets() = stop;
+        const v1::MatrixResponse reply = closures.matrix(request);
+        ASSERT_EQ(reply.durations_ms(0), route ? static_cast<int>(route->duration_ms()) : -1);
+        ASSERT_EQ(reply.durations_ms(3), to_stop ? static_cast<int>(to_stop->duration_ms()) : -1);
+      }
+      for (const map::Position car :
+           check::departures_at(town.map, driver, map::kSnapRule, closures.conditions().barriers)) {
+        const auto at = std::ranges::find(own.positions(), car.segment, &map::Position::segment);
+        if (at == own.positions().end() || at->offset >= car.offset) continue;
+        const map::Segment& on = town.map.segment(car.segment);
+        if (part_cm(on, car.offset) - part_cm(on, at->offset) > 1200) continue;
+        ++just_past;
+        ASSERT_EQ(value_or_fail(to_stop).duration_ms(), 0) << "trial " << trial;
+        const Positions pickups = positions_in(closures.matrix(pair_of(driver, pickup)).target_positions(0));
+        if (const int64_t on_ms = formula.ms({*at}, pickups); on_ms >= 0) {
+          ASSERT_LE(value_or_fail(route).duration_ms(), on_ms) << "trial " << trial;
+          // It may still be quicker to make the stop at a later pass, as that lets a car out of a zone.
+          ASSERT_TRUE(route->legs(0).distance_m() <= 24 || route->duration_ms() < on_ms) << "trial " << trial;
+        }
+      }
+    }
+  });
+  EXPECT_GT(just_past, 100);
+}
+
+// The roads are 100 m long and one-way, so a driver who has to go back takes 40 s.
+class JustPast : public testing::Test {
+ protected:
+  v1::Point at(std::string_view road, double metres, bool with_heading = true) const {
+    return point_on(town_.map(), town_.position(road, metres / 100), with_heading);
+  }
+  int seconds_by(const v1::Point& stop, v1::Point driver, const map::SnapRule& rule = map::kSnapRule) {
+    *driver.add_via() = stop;
+    const v1::MatrixRequest request = pair_of(driver, at("BC", 50, false));
+    MatrixJob job{closures_.costs(), request, rule};
+    overlay::Search search;
+    EXPECT_TRUE(job.solve_here(closures_.costs(), search));
+    return (value_or_fail(job.reply()).durations_ms(0) + 500) / 1000;
+  }
+  static v1::Point with(v1::Point driver, double speed, double accuracy) {
+    driver.set_speed(speed);
+    driver.set_accuracy(accuracy);
+    return driver;
+  }
+
+  const test::Town town_{R"(
+    A>B>C
+    |   |
+    D-E-F)"};
+  Closures closures_{town_.map(), {}};
+};
+
+TEST_F(JustPast, GoesByTheAccuracyAndTheSpeed) {
+  const v1::Point stop = at("AB", 30, false);
+  EXPECT_EQ(seconds_by(stop, at("AB", 50)), 12);
+  EXPECT_GT(seconds_by(stop, at("AB", 60)), 40);
+  EXPECT_GT(seconds_by(stop, with(at("AB", 50), 0, 4)), 40);
+  EXPECT_EQ(seconds_by(stop, with(at("AB", 70), 0, 30)), 12);
+  EXPECT_GT(seconds_by(stop, with(at("AB", 35), 12, 30)), 40);
+  EXPECT_GT(seconds_by(stop, with(at("AB", 35), 0, 6), map::kSixthSnapRule), 40);
+}
+
+TEST_F(JustPast, HoldsStraightOnOverAJunction) {
+  EXPECT_EQ(seconds_by(at("AB", 90, false), at("BC", 10)), 6);
+  EXPECT_GT(seconds_by(at("DA", 90, false), at("AB", 10)), 40);
+}
+
 // Two snapshots stand for the two slots.
 TEST(Pairs, HaveTheirOwnSlotAndPlacesInAnyCall) {
   int placed_otherwise = 0;

@@ -2,17 +2,19 @@
 
 #include <algorithm>
 
+#include "closures/open_places.h"
+
 namespace kestrel::query {
 
 std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     const map::SnapRule& rule, std::span<const map::Snap> drivers, Side& sources) {
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources) {
   std::vector<CallPoints> points;
   for (const v1::Point& source : request.sources()) {
     if (!source.via().empty()) points.emplace_back(source.via(), profile_in(request));
   }
   if (points.empty()) return nullptr;
   std::vector<Snapped> snapped(points.size());
-  Placer{costs, rule}.snap_all(points, snapped);
+  Placer{costs, *pins.front().rule}.snap_all(points, snapped);
 
   auto all = std::make_unique<Errands>(request, points.size());
   for (int source = 0, next = 0; source < request.sources_size(); ++source) {
@@ -21,6 +23,8 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
     Errand& errand = all->errands_[next++];
     errand.source = source;
     all->sources_.push_back(source);
+    closures::start_at_waypoint(costs.map().of(own.profile), costs.barriers, pins[source], own.pins[0], own.snaps[0],
+                                drivers[source]);
     for (int point = 0; point < std::ssize(own.snaps); ++point)
       add_waypoint(costs, own, point, true, errand.moved, errand.stops);
     if (drivers[source].placed() && std::ranges::all_of(own.snaps, &map::Snap::placed))

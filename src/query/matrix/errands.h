@@ -12,9 +12,10 @@ namespace kestrel::query {
 // searched from once. Borrows the costs and the request.
 class Errands {
  public:
-  // Null if no source has a `via`. It adds those further sources to `sources`.
+  // Null if no source has a `via`. It adds those further sources to `sources`, and starts each driver who is just past
+  // its first stop at that stop.
   static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     const map::SnapRule& rule, std::span<const map::Snap> drivers, Side& sources);
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources);
   Errands(const v1::MatrixRequest& request, size_t count) : request_(request), errands_(count) {}
 
   // Call it before solving.

@@ -1,28 +1,26 @@
 #include "query/matrix/matrix_job.h"
 
 #include <algorithm>
+#include <set>
 
 #include "closures/arrival_copies.h"
 #include "map/open_turns.h"
+#include "map/placing/just_past.h"
 
 namespace kestrel::query {
 namespace {
 
 using overlay::kNoPath;
 
-void list_placements(const Side& side, std::span<const map::Snap> snaps, std::span<const std::string> hints,
-                     google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
+void list_places(std::span<const map::Snap> snaps, std::span<const std::string> hints,
+                 google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
   for (const map::Snap& snap : snaps) {
     v1::Placement& placement = *placements.Add();
     if (snap.placed()) write_place(snap, hints[placements.size() - 1], placement);
   }
-  for (const Part& part : side.parts()) {
-    if (part.point >= snaps.size()) break;
-    to_wire(side.positions(part), *placements[static_cast<int>(part.point)].mutable_positions());
-  }
 }
 
-// So that a moved target's first position is at the place that is listed for it.
+// So that a target's first position is one that cars can get to, at the place that is listed for it.
 void put_cut_off_last(const overlay::Costs& costs, v1::Placement& target) {
   std::stable_partition(target.mutable_positions()->pointer_begin(), target.mutable_positions()->pointer_end(),
                         [&](const v1::Position* at) {
@@ -72,10 +70,23 @@ MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snappe
       hints_(std::move(snapped.hints)),
       pairs_(costs.map(), source_snaps(), target_snaps()),
       places_(places),
-      errands_(Errands::of(costs, request, *snapped.pins.front().rule, source_snaps(), pairs_.sources)),
+      errands_(
+          Errands::of(costs, request, span_of(snapped.pins), {snaps_.data(), source_snaps().size()}, pairs_.sources)),
       measures_(request.with_distances() || should_measure()) {
   pairs_.start(costs, measures_);
+  for (int source = 0; source < request.sources_size(); ++source) {
+    if (snapped.pins[source].leeway.stands && request.sources(source).via().empty())
+      find_targets_reached(source, snapped.pins[source]);
+  }
   if (errands_) errands_->plan_legs(costs, measures_);
+}
+
+void MatrixJob::find_targets_reached(int source, const map::Pin& driver) {
+  for (size_t pair = source * target_snaps().size(); const map::Snap& target : target_snaps()) {
+    if (const auto behind = map::end_just_behind(costs_.map(), costs_.barriers, driver, target, snaps_[source]))
+      reached_.push_back({pair, *behind});
+    ++pair;
+  }
 }
 
 uint32_t MatrixJob::own_lag_ms() const {
@@ -148,6 +159,10 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   matrix_ = pairs_.take(places_, passed_);
   if (errands_) errands_->fold_into(matrix_, places_, passed_);
   if (!request_.with_distances()) matrix_.lengths_cm.clear();
+  for (const Reached& one : reached_) {
+    matrix_.times_ms[one.pair] = 0;
+    if (!matrix_.lengths_cm.empty()) matrix_.lengths_cm[one.pair] = 0;
+  }
   Result<Response> response;
   const std::vector<uint32_t>& times_ms = matrix_.times_ms;
   response->mutable_durations_ms()->Resize(static_cast<int>(times_ms.size()), 0);
@@ -163,21 +178,33 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   }
   response->mutable_moved()->Swap(&moved_);
   if (errands_) errands_->list_points(*response);
-  if (request_.with_positions()) {
-    list_placements(pairs_.sources, source_snaps(), hints_, *response->mutable_source_positions());
-    list_placements(pairs_.targets, target_snaps(), std::span{hints_}.last(pairs_.targets.point_count()),
-                    *response->mutable_target_positions());
-    for (const Part& part : pairs_.targets.parts()) {
-      to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, pairs_.targets.positions(part)),
-              *response->mutable_target_positions(static_cast<int>(part.point))->mutable_positions());
-    }
-    const auto is_cut_off = [&](map::Position at) { return costs_.barriers.is_cut_off(costs_.map(), at.segment); };
-    for (int column = 0; column < response->target_positions_size() && costs_.barriers.any(); ++column) {
-      if (std::ranges::any_of(target_snaps()[column].positions(), is_cut_off))
-        put_cut_off_last(costs_, *response->mutable_target_positions(column));
-    }
-  }
+  if (request_.with_positions()) list_placements(*response);
   return response;
+}
+
+void MatrixJob::list_placements(Response& response) const {
+  const size_t columns = target_snaps().size();
+  list_places(source_snaps(), hints_, *response.mutable_source_positions());
+  list_places(target_snaps(), std::span{hints_}.last(columns), *response.mutable_target_positions());
+  for (int source = 0; const map::Snap& snap : source_snaps())
+    to_wire(snap.positions(), *response.mutable_source_positions(source++)->mutable_positions());
+  std::set<std::tuple<size_t, SegmentId, uint16_t>> behind;
+  for (const auto& [pair, at] : reached_) {
+    if (behind.emplace(pair / columns, at.segment, at.offset).second)
+      to_wire(at, *response.mutable_source_positions(static_cast<int>(pair / columns))->add_positions());
+  }
+  const auto positions_of = [&](const Part& part) -> auto& {
+    return *response.mutable_target_positions(static_cast<int>(part.point))->mutable_positions();
+  };
+  for (const Part& part : pairs_.targets.parts()) to_wire(pairs_.targets.positions(part), positions_of(part));
+  for (const Part& part : pairs_.targets.parts())
+    to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, pairs_.targets.positions(part)),
+            positions_of(part));
+  const auto is_cut_off = [&](map::Position at) { return costs_.barriers.is_cut_off(costs_.map(), at.segment); };
+  for (int column = 0; column < response.target_positions_size() && costs_.barriers.any(); ++column) {
+    if (std::ranges::any_of(target_snaps()[column].positions(), is_cut_off))
+      put_cut_off_last(costs_, *response.mutable_target_positions(column));
+  }
 }
 
 }  // namespace kestrel::query

@@ -34,11 +34,20 @@ class MatrixJob {
   }
 
  private:
+  // A pair whose driver stands just past its target, and so is there already.
+  struct Reached {
+    size_t pair;
+    // The target's position, which the source gets too.
+    map::Position position;
+  };
+
   std::span<const map::Snap> source_snaps() const { return span_of(snaps_).first(request_.sources_size()); }
   std::span<const map::Snap> target_snaps() const { return span_of(snaps_).last(request_.targets_size()); }
+  void find_targets_reached(int source, const map::Pin& driver);
   uint32_t own_lag_ms() const;
   bool should_measure() const;
   void list_points_without_answers(Response& response) const;
+  void list_placements(Response& response) const;
 
   const overlay::Costs& costs_;
   const Request& request_;
@@ -52,6 +61,7 @@ class MatrixJob {
   std::unique_ptr<Errands> errands_;
   // Whether it finds distances.
   bool measures_;
+  std::vector<Reached> reached_;
   overlay::Matrix matrix_;
   std::vector<Coordinate> passed_;
 };

@@ -101,9 +101,16 @@ bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const
                       weights_left.subspan(leg.segments.data() - progress_.remainder.segments.data()));
   };
   const std::vector<map::Path>& later = progress_.later_legs;
+  // A driver in a closure who is at the next stops already goes on from them by the same way out.
+  const auto is_at_driver = [&](const map::Path& leg) {
+    return leg.segments.front() == progress_.remainder.segments.front() && leg.start_offset == progress_.remainder.start_offset;
+  };
+  bool has_moved = false;
   for (size_t stop = rule_.version >= 7 ? 0 : progress_.dropped_stops; stop < later.size(); ++stop) {
     const map::Path& before = stop == 0 ? progress_.remainder : later[stop - 1];
-    if (!allows_leaving(map_, costs_.barriers, rule_, {before.segments.back(), before.end_offset}, later[stop]))
+    has_moved = has_moved || before.segments.size() > 1 || !is_at_driver(later[stop]);
+    if (!allows_leaving(map_, costs_.barriers, rule_, {before.segments.back(), before.end_offset}, later[stop]) &&
+        (has_moved || rule_.version < 7 || !is_led_here()))
       return false;
   }
   return allows(progress_.remainder) && std::ranges::all_of(later, allows);

@@ -35,7 +35,7 @@ struct Split {
 // make the route fastest.
 class Splitter {
  public:
-  Splitter(const map::Map& map, const map::Path& route) : map_(map), route_(route), breaks_(route.segments.size()) {
+  Splitter(const map::Map& map, const map::Path& route, bool starts_at_stop) : map_(map), route_(route), starts_at_stop_(starts_at_stop), breaks_(route.segments.size()) {
     for (size_t at = 1; at < route.segments.size(); ++at)
       breaks_[at] = breaks_[at - 1] + (route.turn_ms(map, at - 1) ? 0 : 1);
     originals_.reserve(route.segments.size());
@@ -77,7 +77,7 @@ class Splitter {
   Split linked(Split split) const {
     const int64_t own_ms = route_.turn_ms(map_, split.index - 1).value_or(kBreakMs);
     // On the first segment the stop may lie behind the driver, who then has to turn back to it.
-    const bool is_doubtful = split.index == 1 && own_ms != kBreakMs;
+    const bool is_doubtful = split.index == 1 && own_ms != kBreakMs && !starts_at_stop_;
     if (by_stop_.empty()) return {split.index, split.arrival, split.departure, is_doubtful ? 0 : own_ms + 1};
     for (const Split& from : by_stop_.back()) {
       const bool is_leg = from.index < split.index && breaks_[from.index] == breaks_[split.index - 1] &&
@@ -91,6 +91,7 @@ class Splitter {
 
   const map::Map& map_;
   const map::Path route_;
+  const bool starts_at_stop_;
   // For each segment, how many up to it no turn leads onto.
   std::vector<uint32_t> breaks_;
   // This has the original segment for each of the route's segments.
@@ -111,9 +112,9 @@ std::vector<map::Position> places_of_stop(const map::Map& map, const map::MapBar
 }
 
 std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
-                                      std::span<const map::Pin> stops, map::Path route) {
+                                      std::span<const map::Pin> stops, map::Path route, bool starts_at_stop) {
   if (stops.empty()) return {route};
-  Splitter splitter{map, route};
+  Splitter splitter{map, route, starts_at_stop};
   for (const map::Pin& stop : stops) splitter.add_stop(places_of_stop(map, barriers, stop));
   return splitter.legs();
 }

@@ -11,9 +11,10 @@ namespace kestrel::query {
 std::vector<map::Position> places_of_stop(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop);
 
 // A leg to each stop and one on to the route's end, or none if the route does not make those stops in that order. The
-// first leg has all the segments before, which may not join up.
+// first leg has all the segments before, which may not join up. `starts_at_stop` says that the driver is at the first
+// stop, on the first segment.
 std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
-                                      std::span<const map::Pin> stops, map::Path route);
+                                      std::span<const map::Pin> stops, map::Path route, bool starts_at_stop = false);
 
 // Whether one leg may end on a segment and the next start on another.
 bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure);

@@ -3,6 +3,7 @@
 #include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/geometry.h"
+#include "map/placing/just_past.h"
 #include "query/navigate/later_legs.h"
 #include "query/navigate/route_filter.h"
 
@@ -200,9 +201,13 @@ class Follower {
     const map::Snap own = map::snap(map, pin);
     map::Snap start = own;
     if (ground_.barriers.any()) closures::start_clear_of(map, ground_.barriers, pin, start);
+    const map::Path& leg = course_.legs.front();
+    if (course_.legs.size() > 1 && leg.segments.size() == 1) {
+      const map::Position stop{map.original_of(leg.segments.front()), leg.end_offset};
+      map::start_at_stop(map, ground_.barriers, pin, {.place = map::place_at(map, stop), .count = 1, .slots = {stop}}, start);
+    }
     const auto first =
         std::ranges::find(start.positions(), map.original_of(course_.segments.front()), &map::Position::segment);
-    const map::Path& leg = course_.legs.front();
     if (first == start.positions().end() || (leg.segments.size() == 1 && first->offset > leg.end_offset)) return found;
     // With no heading, placing shuns tunnels, motorways and bridges, so a trip from one starts on a street further off.
     // The start then fits as well as the nearest road does.

@@ -3,6 +3,7 @@
 #include "client/batches.h"
 #include "client/methods.h"
 #include "map/placing/hints.h"
+#include "map/placing/just_past.h"
 #include "query/points.h"
 #include "query/reply/replier.h"
 #include "snapshot/format.h"
@@ -42,6 +43,7 @@ class FarPoints {
         co_return tl::unexpected{for_lack_of_region(*failure)};
       take_hints(by_region_.at(region), placed);
     }
+    need_roads_of_drivers_near_stops();
     const std::function<bool()> ask = [this] { return ask_for_the_rest(); };
     co_return co_await RoadsNeeded::wait(tools_.scope, deadline_, ask);
   }
@@ -89,6 +91,10 @@ class FarPoints {
     if (placements[0].hint().empty()) return false;
     far.point->set_hint(map::vouched_for(placements[0].hint()));
     const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
+    const bool may_have_passed =
+        !far.point->via().empty() || placer.pin_of(*far.point, far.role, map_.profile()).leeway.stands;
+    if (far.role != Role::kStart) stops_.push_back(client::place_of(placements[0]));
+    if (far.role == Role::kStart && may_have_passed) drivers_.emplace_back(client::place_of(placements[0]), far.point);
     if (far.role != Role::kWaypoint) return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
     return placer.is_placed_by_hint(*far.point, Role::kEnd, map_.profile()) &&
            add_passed(placer.snap(*far.point, Role::kEnd, map_.profile()));
@@ -104,6 +110,14 @@ class FarPoints {
     return true;
   }
 
+  // Only the roads tell whether a driver is just past a stop.
+  void need_roads_of_drivers_near_stops() {
+    for (const auto& driver : drivers_) {
+      const auto is_near = [&](Coordinate stop) { return map::may_be_just_past(driver.first, stop); };
+      if (std::ranges::any_of(stops_, is_near)) need_roads_.push_back(driver.second);
+    }
+  }
+
   bool ask_for_the_rest() {
     std::erase_if(need_roads_, [this](const v1::Point* point) { return RoadsNeeded::ask(map_, *point); });
     std::erase_if(need_records_, [this](SegmentId id) { return map_.pager()->ask_for_record(map_, id); });
@@ -115,6 +129,9 @@ class FarPoints {
   const JobTools& tools_;
   const Instant deadline_;
   std::map<RegionId, std::vector<Far>> by_region_;
+  // These are the places that replicas have given to points which trips come to, and to drivers who may be at one.
+  std::vector<Coordinate> stops_;
+  std::vector<std::pair<Coordinate, const v1::Point*>> drivers_;
   std::vector<const v1::Point*> need_roads_;
   std::vector<SegmentId> need_records_;
 };

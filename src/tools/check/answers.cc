@@ -233,15 +233,24 @@ class Checker {
   }
 
   Positions starts_of(const v1::RouteRequest& request) const {
-    if (!arrived_) return departures_at(map_, request.points(0), rule_, weights_.barriers());
+    if (!arrived_ && request.points_size() < 2)
+      return departures_at(map_, request.points(0), rule_, weights_.barriers());
+    if (!arrived_ && (goes_on_ || request.points_size() > 2))
+      return departures_for(map_, request.points(0), request.points(1), rule_, weights_.barriers());
+    if (!arrived_)
+      return departures_for(map_, request.points(0), std::array{&request.points(1)}, rule_, weights_.barriers());
     return departures_after(map_, *arrived_, request.continue_straight(), request.points(0), rule_,
                             weights_.barriers());
   }
 
   std::vector<Positions> place_sources(const v1::MatrixRequest& request) const {
     std::vector<Positions> placed;
-    for (const v1::Point& point : request.sources())
-      placed.push_back(departures_at(map_.of(profile_in(point, map_.profile())), point, rule_, weights_.barriers()));
+    const std::span targets{request.targets().data(), static_cast<size_t>(request.targets_size())};
+    for (const v1::Point& point : request.sources()) {
+      const map::Map& own = map_.of(profile_in(point, map_.profile()));
+      placed.push_back(point.via().empty() ? departures_for(own, point, targets, rule_, weights_.barriers())
+                                           : departures_for(own, point, point.via(0), rule_, weights_.barriers()));
+    }
     return placed;
   }
 

@@ -4,6 +4,7 @@
 #include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/placing/hints.h"
+#include "map/placing/just_past.h"
 #include "map/placing/waypoints.h"
 
 namespace kestrel::check {
@@ -53,6 +54,27 @@ Positions departures_at(const map::Map& map, const v1::Point& point, const map::
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                       const map::MapBarriers& barriers) {
   return arrivals_of(map, barriers, place(map, point, rule, barriers, closures::end_clear_of));
+}
+
+Positions departures_for(const map::Map& map, const v1::Point& driver, const v1::Point& waypoint,
+                         const map::SnapRule& rule, const map::MapBarriers& barriers) {
+  map::Snap start = place(map, driver, rule, barriers, closures::start_clear_of);
+  const map::Pin stop = pin_of(map, waypoint, rule);
+  closures::start_at_waypoint(map, barriers, pin_of(map, driver, rule), stop, map::snap(map, stop), start);
+  return departures_of(start);
+}
+
+Positions departures_for(const map::Map& map, const v1::Point& driver, std::span<const v1::Point* const> ends,
+                         const map::SnapRule& rule, const map::MapBarriers& barriers) {
+  const map::Snap start = place(map, driver, rule, barriers, closures::start_clear_of);
+  Positions all = departures_of(start);
+  const map::Pin car = pin_of(map, driver, rule);
+  for (const v1::Point* end : car.leeway.stands ? ends : ends.first(0)) {
+    const auto behind =
+        map::end_just_behind(map, barriers, car, place(map, *end, rule, barriers, closures::end_clear_of), start);
+    if (behind && std::ranges::count(all, *behind) == 0) all.push_back(*behind);
+  }
+  return all;
 }
 
 Positions arrivals_to_go_on(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,

@@ -13,6 +13,13 @@ Positions departures_at(const map::Map& map, const v1::Point& point, const map::
 Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule = map::kSnapRule,
                       const map::MapBarriers& barriers = {});
 
+// Where a driver may start who goes first to a waypoint, and may be just past that.
+Positions departures_for(const map::Map& map, const v1::Point& driver, const v1::Point& waypoint,
+                         const map::SnapRule& rule, const map::MapBarriers& barriers);
+// The same for trips that go straight to these ends.
+Positions departures_for(const map::Map& map, const v1::Point& driver, std::span<const v1::Point* const> ends,
+                         const map::SnapRule& rule, const map::MapBarriers& barriers);
+
 // Where a leg of a tour may end, if another follows.
 Positions arrivals_to_go_on(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                             const map::MapBarriers& barriers);
