@@ -11,5 +11,6 @@ That made a pair depend on the rest of its call. It also missed drivers whom a c
 
 `SlotPlaces` gives a point the placement of the earliest slot that its pairs use. In a matching call each driver has one pair, so its placement is simply the one that was used. Only a point whose pairs use slots that place it differently has `others`.
 `moved` and `offRoad` list each such place once. They name no slot, as they have never said for which drivers a point is moved.
+The random test found one more thing that hung on the rest of a call: a point in `via` was listed as moved only if it was on the way to the first target. It is now listed if it is for any.
 
 **Cost.** `Placement` has two more fields. A matrix that waits for a later slot holds two more bytes a pair, and each slot's lists. Calls of one slot are as before. Snapshots from before version 7 of placing keep the old rule, so that old and new nodes agree.

@@ -15,7 +15,7 @@ A list of exceptions gave some back: open ones, of a pickup that had moved by 1 
 |---|---|
 | Answer 0 for equal coordinates | The reply's positions would no longer give the time |
 | Let a start keep every position | A car at the mouth of a closed street would drive through it |
-| **Give the end one position of the start, if it has none** | Kept. It is needed only on closed roads: where the car turns round, or is put back to the junction behind. In that last case the end moves there too, so that `moved` names the place that is timed |
+| **Give the end one position of the start, if it has none** | Kept. It is needed where a car on a private road has turns only onto copies, which the test found at its seed 167, and on closed roads, where the car turns round or is put back to the junction behind. In that last case the end moves there too, so that `moved` names the place that is timed |
 
 **What is left.** A driver who is cut off with a pickup is timed to its moved place if that is quicker than the pickup itself. A time is the least over the listed positions, so a matrix cannot prefer one of them.
 

@@ -119,3 +119,12 @@ A street has one arrival copy, which cars that came by open roads share with car
 5% of the wrong trips for about 200 lines, and would put pickups behind such roads on the slower search of arrival copies. It was not kept. In these towns a sixth to a half of all roads have hours.
 
 So some single trips could be mended by further copies, but the kind cannot. The product lets the user tell: a `Route` lists its `shutWays`, and a pair has the same path in a `Matrix`.
+
+## Telling a matrix's caller
+
+A matrix has no paths, and a route for each pair would cost a matching call over ten times as much. So listing such pairs needs a quick test that rules nearly all of them out.
+One was tried: take only the pairs with an end in a zone, or on a road that has an arrival copy. On 300 towns of `tests/query/troubled_town.h`, 36,828 of 138,111 routes had `shutWays`, most of them rightly.
+The test missed 390 of those, in 74 towns, so it was not built on.
+
+A sound test would start from the turns. For each shut turn that the barriers allow, it would find the few streets that lie behind the turn or before it, once for each plan, and route only the pairs with an end there.
+That has not been built, and neither has a search on open roads first.

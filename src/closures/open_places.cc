@@ -6,6 +6,7 @@
 #include "closures/ties.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
+#include "map/paging/pager.h"
 #include "map/placing/just_past.h"
 #include "map/placing/snap_junction.h"
 #include "map/placing/waypoints.h"
@@ -244,6 +245,13 @@ bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const
                                                                        : start_on_closed_road(map, barriers, pin, snap);
 }
 
+bool is_beside_copies(const map::Map& map, const map::Pin& pin, const map::Snap& end) {
+  const auto has_copy = [&](map::Position at) {
+    return at.offset == 0 && map.segments().contains(at.segment.next()) && map::is_copy(map, at.segment.next());
+  };
+  return !pin.heading && pin.rule->version >= 7 && std::ranges::any_of(end.positions(), has_copy);
+}
+
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
   const map::Snap asked = snap;
   if (pin.rule->version < 7) {
@@ -256,7 +264,7 @@ bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const m
   const auto is_cut_off = [&](map::Position at) { return barriers.is_cut_off(map, at.segment); };
   const auto is_closed_at = [&](map::Position at) { return is_closed(map, barriers, at.segment); };
   const auto is_touched = [&](map::Position at) { return is_cut_off(at) || is_stuck(map, barriers, at.segment); };
-  if (std::ranges::none_of(asked.positions(), is_touched)) return false;
+  if (std::ranges::none_of(asked.positions(), is_touched) && !is_beside_copies(map, pin, asked)) return false;
 
   const map::Snap start = pin.heading ? asked : start_at(map, barriers, pin);
   if (std::ranges::all_of(asked.positions(), is_cut_off)) {

@@ -21,6 +21,10 @@ bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const
 // place has changed.
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
+// Whether end_clear_of has work to do even with no barriers, and so reads the roads there. A car at such a junction may
+// have turns only onto copies, and then starts at none of the end's positions. This reads no road.
+bool is_beside_copies(const map::Map& map, const map::Pin& pin, const map::Snap& end);
+
 // Where a trip from a main network can stop and go on. It keeps only the positions that allow both, and with none it is
 // moved as an end is.
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);

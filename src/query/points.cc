@@ -111,9 +111,10 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
 
 bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {
   map::Pin pin = asked_pin(point, role);
-  map::Snap unused;
-  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused, hash_with_hint_key) ==
+  map::Snap snap;
+  return map::take_hint(costs_.map().of(profile), point.hint(), pin, snap, hash_with_hint_key) ==
              map::HintGives::kPinAndSnap &&
+         !(role == Role::kEnd && closures::is_beside_copies(costs_.map(), pin, snap)) &&
          !(pin.road.segment.valid() && map::is_copy(costs_.map(), pin.road.segment));
 }
 
@@ -185,12 +186,14 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                              MovedPoints& moved) {
   if (role == Role::kStart) map::bind_to_restriction(costs.map(), costs.barriers, pins[point], snaps[point]);
-  if (!costs.barriers.any() && !second) return;
+  const bool may_move = costs.barriers.any() ||
+                        (role == Role::kEnd && closures::is_beside_copies(costs.map(), pins[point], snaps[point]));
+  if (!may_move && !second) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
   map::Snap& snap = snaps[point];
-  const bool is_moved = costs.barriers.any() && clear(costs.map().of(profile), costs.barriers, pins[point], snap);
+  const bool is_moved = may_move && clear(costs.map().of(profile), costs.barriers, pins[point], snap);
   if (second && role == Role::kStart) start_at_second_point(costs);
   if (!is_moved) return;
   v1::Moved& entry = *moved.Add();
@@ -207,7 +210,7 @@ void Snapped::start_at_second_point(const overlay::Costs& costs) {
     closures::start_at_waypoint(map, costs.barriers, pins[0], pins[1], snaps[1], snaps[0]);
   } else if (pins[0].leeway.stands) {
     map::Snap end = snaps[1];
-    if (costs.barriers.any()) closures::end_clear_of(map, costs.barriers, pins[1], end);
+    closures::end_clear_of(map, costs.barriers, pins[1], end);
     if (const auto behind = map::end_just_behind(map, costs.barriers, pins[0], end, snaps[0])) snaps[0].add(*behind);
   }
 }

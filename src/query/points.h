@@ -85,7 +85,8 @@ class Placer {
 
   // With what the point's trail says, or its hint in place of that.
   map::Pin pin_of(const v1::Point& point, Role role, Profile profile = Profile::kCar) const;
-  // Whether that spares reading the roads there. A car within a restriction needs those ahead.
+  // Whether that spares reading the roads there. A car within a restriction needs those ahead, and so does an
+  // end at a junction that leads into one.
   bool is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const;
   map::Snap snap(const v1::Point& point, Role role, Profile profile) const;
   Snapped snap_all(const CallPoints& call) const;

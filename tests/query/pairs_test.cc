@@ -13,13 +13,21 @@ namespace {
 
 using check::Positions;
 
-void for_each_town(const auto& test) {
+void for_each_town(const auto& try_on) {
   const char* const given = std::getenv("KESTREL_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const uint64_t count = given == nullptr ? 100 : std::stoull(given);
   for (uint64_t seed = 1; seed <= count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     TroubledTown town{seed};
-    if (!town.map.segments().empty()) test(town);
+    if (!town.map.segments().empty()) try_on(town);
+  }
+  const auto file = test::real_data("maps/monaco.osm.pbf");
+  if (!file) return;
+  const map::Map monaco = test::make_map(import::read_osm(*file).network);
+  for (uint64_t seed = 1; seed <= count / 50 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("Monaco, seed {}", seed));
+    TroubledTown town{seed, monaco};
+    try_on(town);
   }
 }
 

@@ -19,6 +19,7 @@ class TroubledTown {
   static constexpr int64_t kTuesdayMs = kMondayMs + 86'400'000;
 
   explicit TroubledTown(uint64_t seed) : random{seed}, map{seed % 4 == 0 ? test::random_map(seed) : draw()} {}
+  TroubledTown(uint64_t seed, map::Map real) : random{seed}, map{std::move(real)} {}
 
   // Each call closes other roads, some of them in one direction.
   Closures at(int64_t unix_ms) {

@@ -16,7 +16,7 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
   std::vector<Snapped> snapped(points.size());
   Placer{costs, *pins.front().rule}.snap_all(points, snapped);
 
-  auto all = std::make_unique<Errands>(request, points.size());
+  auto all = std::make_unique<Errands>(request, points.size(), *pins.front().rule);
   for (int source = 0, next = 0; source < request.sources_size(); ++source) {
     if (request.sources(source).via().empty()) continue;
     Snapped& own = snapped[next];
@@ -124,7 +124,9 @@ void Errands::fold_row(Errand& errand, overlay::Matrix& matrix) const {
       if (arrival.beats(best.arrival))
         best = {arrival, before.length_cm + (matrix.lengths_cm.empty() ? 0 : matrix.lengths_cm[pair]), stop};
     }
-    if (best.arrival && !errand.chosen) errand.chosen = best.from;
+    if (best.arrival &&
+        (errand.chosen.empty() || (rule_.version >= 7 && std::ranges::count(errand.chosen, best.from) == 0)))
+      errand.chosen.push_back(best.from);
     const size_t pair = errand.source * columns + column;
     matrix.times_ms[pair] = std::min<uint64_t>(best.arrival ? best.arrival->time_ms : UINT64_MAX, overlay::kNoPath);
     if (!matrix.lengths_cm.empty()) matrix.lengths_cm[pair] = best.length_cm;
@@ -138,12 +140,23 @@ void Errands::list_points(v1::MatrixResponse& response) const {
     entry.set_via(via);
   };
   for (const Errand& errand : errands_) {
-    if (!errand.chosen) continue;
-    ShortList<const Stop*, 4> made(errand.legs.size());
-    for (size_t point = made.size(), stop = *errand.chosen; point-- > 0; stop = errand.ways[stop].from)
-      made[point] = &errand.stops[stop];
+    // All stops of one point are at its own place, or else at the one that it is moved to.
+    ShortList<const Stop*, 4> made;
+    for (size_t point = 0; point < errand.legs.size(); ++point) {
+      for (size_t stop : errand.chosen) {
+        for (size_t later = point + 1; later < errand.legs.size(); ++later) stop = errand.ways[stop].from;
+        const Stop& own = errand.stops[stop];
+        const auto is_alike = [&](const Stop* one) {
+          return one->point == own.point && one->snap.place == own.snap.place;
+        };
+        if (std::ranges::none_of(made, is_alike)) made.push_back(&own);
+      }
+    }
     for (const v1::Moved& moved : errand.moved) {
-      if (!made[moved.index()]->is_shut_in) name(*response.add_moved() = moved, errand.source, moved.index());
+      const auto is_moved = [&](const Stop* one) {
+        return std::cmp_equal(one->point, moved.index()) && !one->is_shut_in;
+      };
+      if (std::ranges::any_of(made, is_moved)) name(*response.add_moved() = moved, errand.source, moved.index());
     }
     for (const Stop* stop : made) {
       const int listed = response.off_road_size();

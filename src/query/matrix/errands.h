@@ -16,7 +16,8 @@ class Errands {
   // its first stop at that stop.
   static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
                                      std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources);
-  Errands(const v1::MatrixRequest& request, size_t count) : request_(request), errands_(count) {}
+  Errands(const v1::MatrixRequest& request, size_t count, const map::SnapRule& rule)
+      : request_(request), rule_(rule), errands_(count) {}
 
   // Call it before solving.
   void plan_legs(const overlay::Costs& costs, bool measures);
@@ -30,7 +31,7 @@ class Errands {
   // The rest is for once it is solved. This gives a matrix of all those sources the rows of the request, with no
   // dwells. Its other arguments are those of PairTimes::take.
   void fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
-  // Lists the points that are moved or far from their roads.
+  // Lists the points that are moved or far from their roads, on the way to any target.
   void list_points(v1::MatrixResponse& response) const;
   // Both are for a source that has a `via` and is itself on the map. The first is empty if its points are all placed.
   std::string why_unplaced(int source) const;
@@ -55,8 +56,8 @@ class Errands {
     size_t first_row = 0;
     // This has the best way that has been found to each stop, at the stop's index.
     ShortList<Way, 2> ways;
-    // The last stop of the way to the first target that it reaches.
-    std::optional<size_t> chosen;
+    // The last stop of each way that a target is reached by. Before version 7 of placing it has only the first.
+    ShortList<size_t, 2> chosen;
   };
 
   static void add_legs(const map::Map& map, const map::Snap& driver, Errand& errand, Side& sources);
@@ -66,6 +67,7 @@ class Errands {
   const Errand& errand_of(int source) const;
 
   const v1::MatrixRequest& request_;
+  const map::SnapRule& rule_;
   // The errands are sorted by source, so that errand_of() can use a binary search.
   std::vector<Errand> errands_;
   ShortList<uint32_t, 16> sources_;

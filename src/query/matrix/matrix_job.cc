@@ -30,9 +30,10 @@ void put_cut_off_last(const overlay::Costs& costs, v1::Placement& target) {
 }
 
 Snaps clear_all(const overlay::Costs& costs, const v1::MatrixRequest& request, Snapped& snapped, MovedPoints& moved) {
-  if (!costs.barriers.any() && std::ranges::none_of(snapped.pins, &map::Pin::trail)) return std::move(snapped.snaps);
   const int sources = request.sources_size();
-  for (int i = 0; i < sources; ++i) snapped.clear_barriers(costs, i, Role::kStart, "source", i, moved);
+  if (costs.barriers.any() || std::ranges::any_of(snapped.pins, &map::Pin::trail)) {
+    for (int i = 0; i < sources; ++i) snapped.clear_barriers(costs, i, Role::kStart, "source", i, moved);
+  }
   for (int i = 0; i < request.targets_size(); ++i) {
     snapped.clear_barriers(costs, sources + i, Role::kEnd, "target", i, moved);
   }

@@ -103,7 +103,8 @@ bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const
   const std::vector<map::Path>& later = progress_.later_legs;
   // A driver in a closure who is at the next stops already goes on from them by the same way out.
   const auto is_at_driver = [&](const map::Path& leg) {
-    return leg.segments.front() == progress_.remainder.segments.front() && leg.start_offset == progress_.remainder.start_offset;
+    return leg.segments.front() == progress_.remainder.segments.front() &&
+           leg.start_offset == progress_.remainder.start_offset;
   };
   bool has_moved = false;
   for (size_t stop = rule_.version >= 7 ? 0 : progress_.dropped_stops; stop < later.size(); ++stop) {

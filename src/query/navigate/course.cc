@@ -177,7 +177,8 @@ void start_after_last_break(const map::Map& map, map::Path& leg) {
 }
 
 // Whether a route that turns round after its first segment would start at a stop there, which the driver is just past.
-bool starts_at_stop(const Ground& ground, const v1::Point& driver, const map::Pin& stop, std::span<const SegmentId> route) {
+bool starts_at_stop(const Ground& ground, const v1::Point& driver, const map::Pin& stop,
+                    std::span<const SegmentId> route) {
   const map::Map& map = ground.map;
   if (route.size() < 2 || !turns_round(map, route[0], route[1])) return false;
   const map::Pin car = ground.pin_of(driver, Role::kStart);
@@ -205,7 +206,7 @@ std::optional<Course> read_course(const Ground& ground, const v1::NavigateReques
     if (end == ends.end()) return std::nullopt;
     course.may_end_either_way = std::ranges::count(moved.positions(), map::turned_round(map, *end)) > 0;
     course.legs = split_at_stops(map, ground.barriers, stops, {route, 0, end->offset},
-        !stops.empty() && starts_at_stop(ground, request.position(), stops.front(), route));
+                                 !stops.empty() && starts_at_stop(ground, request.position(), stops.front(), route));
     if (course.legs.empty()) return std::nullopt;
     start_after_last_break(map, course.legs.front());
     add_signs_in_first_leg(ground, course);

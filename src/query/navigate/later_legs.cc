@@ -35,7 +35,8 @@ struct Split {
 // make the route fastest.
 class Splitter {
  public:
-  Splitter(const map::Map& map, const map::Path& route, bool starts_at_stop) : map_(map), route_(route), starts_at_stop_(starts_at_stop), breaks_(route.segments.size()) {
+  Splitter(const map::Map& map, const map::Path& route, bool starts_at_stop)
+      : map_(map), route_(route), starts_at_stop_(starts_at_stop), breaks_(route.segments.size()) {
     for (size_t at = 1; at < route.segments.size(); ++at)
       breaks_[at] = breaks_[at - 1] + (route.turn_ms(map, at - 1) ? 0 : 1);
     originals_.reserve(route.segments.size());

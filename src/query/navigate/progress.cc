@@ -204,7 +204,8 @@ class Follower {
     const map::Path& leg = course_.legs.front();
     if (course_.legs.size() > 1 && leg.segments.size() == 1) {
       const map::Position stop{map.original_of(leg.segments.front()), leg.end_offset};
-      map::start_at_stop(map, ground_.barriers, pin, {.place = map::place_at(map, stop), .count = 1, .slots = {stop}}, start);
+      map::start_at_stop(map, ground_.barriers, pin, {.place = map::place_at(map, stop), .count = 1, .slots = {stop}},
+                         start);
     }
     const auto first =
         std::ranges::find(start.positions(), map.original_of(course_.segments.front()), &map::Position::segment);
