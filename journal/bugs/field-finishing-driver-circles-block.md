@@ -17,7 +17,7 @@ Status: fixed in 0.11.1. Found by a tester (a model) on 0.11.0.
 
 A hint stands for a fix's speed and accuracy, so it must carry the allowance. It does so in two more characters, which are left out for a fix that has neither.
 
-**Cost.** By `bench/counts`, with the other changes to hints and closures of this release, a matching call takes 0.5% more instructions, and one with hints 2.4% more.
+**Cost.** By `bench/counts`, with the other changes to hints and closures of this release, a matching call takes 0.5% more instructions, and one with hints 2.7% more.
 
 **What else had to follow.** `Navigate` lost three kinds of such routes in its random tests. It did not know that a route may start behind the driver, it took a turn at the first stop for a drive back to it,
 and it called a way out of a closure closed if that began at a stop. A first version also put a car that had just left a closed road back on it.

@@ -100,7 +100,11 @@ class TourChecker {
   // equally fast arrivals it has taken.
   std::optional<Positions> starts(int leg, const Car& car, const MetricId& metric) {
     const auto now = under_(metric);
-    if (leg == 0) return departures_at(map_, request_.points(0), rule_, now->barriers);
+    if (leg == 0) {
+      const v1::Point &driver = request_.points(0), &next = request_.points(1);
+      return request_.points_size() > 2 ? departures_for(map_, driver, next, rule_, now->barriers)
+                                        : departures_for(map_, driver, std::array{&next}, rule_, now->barriers);
+    }
     const auto before = under_(car.metric);
     const auto has_closed = [&](map::Position at) { return is_closed(*now, at) && !is_closed(*before, at); };
     if (std::ranges::none_of(stops(leg, metric), [&](const Stop& one) { return are_alike(one, car.stop); }) ||
