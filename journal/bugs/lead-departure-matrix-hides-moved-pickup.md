@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 **Tests.** `trip_slots_test`: `test_a_matrix_times_no_pair_to_a_place_that_it_does_not_list`.
 
 **Cost.** Such a pair can differ from the same pair alone. Both are exact under the slot that they name.
+
+From version 7 of placing on, the pair takes the later slot all the same, and the reply lists both places. See [A pair has its own slot](../pairs-own-slot.md).

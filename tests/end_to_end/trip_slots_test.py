@@ -76,9 +76,15 @@ class TripSlots(ClusterTest):
         call = {"sources": [ON_THE_WAY_ROUND, NEAR_PICKUP], "targets": [PICKUP]}
         whole = self.verified("Matrix", **call, departUnixMs=OPENS)
         mixed = self.verified("Matrix", **call, departUnixMs=CLOSES - MINUTE)
-        self.assertEqual((mixed["durationsMs"], mixed.get("moved")), (whole["durationsMs"], None))
         call["sources"].pop()
-        self.assertIn("moved", self.verified("Matrix", **call, departUnixMs=CLOSES - MINUTE))
+        alone = self.verified("Matrix", **call, departUnixMs=CLOSES - MINUTE)
+        self.assertEqual(mixed["durationsMs"], [alone["durationsMs"][0], whole["durationsMs"][1]])
+        self.assertEqual(mixed["moved"], alone["moved"])
+        (pickup,) = mixed["targetPositions"]
+        (later,) = pickup["others"]
+        self.assertEqual(pickup["positions"], whole["targetPositions"][0]["positions"])
+        self.assertEqual(later["positions"], alone["targetPositions"][0]["positions"])
+        self.assertEqual(later["metricIndexes"], mixed["metricIndexes"][:1])
 
     def test_an_area_does_not_depend_on_those_that_are_asked_with_it(self):
         def areas(*seconds):
