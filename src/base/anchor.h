@@ -8,6 +8,8 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <mutex>
 #include <optional>
 
 #include "base/error.h"
@@ -33,7 +35,7 @@ struct AnchorFacts {
   std::optional<AnchorMark> mark;
   // The mark was written on another block device, so the anchor itself may have been restored.
   bool has_moved = false;
-  // A snapshot of the data's volume would hold the anchor too.
+  // A snapshot of the data's disk may hold the anchor too.
   bool shares_volume = false;
 };
 
@@ -46,27 +48,40 @@ class AnchorFile {
   static constexpr size_t kBytes = 512;
 
   // Makes the file and its folders if they are missing, and locks it. Throws a Failure if it cannot, if the file lies
-  // in `data`, or if it is some other kind of file. With no `data` it may lie anywhere.
-  explicit AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data = {});
+  // in `data`, or if it is some other kind of file. With no `data` it may lie anywhere. `private_folder` is one of its
+  // folders that must be this user's alone, if any.
+  explicit AnchorFile(const std::filesystem::path& file, const std::filesystem::path& data = {},
+                      std::filesystem::path private_folder = {});
   AnchorFile(const AnchorFile&) = delete;
   ~AnchorFile();
 
   AnchorFacts read() const;
   // The mark outlasts this process at once, and a power cut after the next sync(), which also reports any failure.
   void write(const AnchorMark& mark);
-  // Costs nothing if there has been no write since the last.
+  // Makes the file again if it has been deleted. Otherwise it costs little if there has been no write since the last.
   Result<> sync();
 
  private:
-  Result<> claim() const;
+  // Gives a locked descriptor.
+  Result<int> open() const;
+  Result<> claim(int descriptor) const;
+  Result<> make_again();
 
   const std::filesystem::path file_;
   const std::filesystem::path data_;
+  const std::filesystem::path private_folder_;
   int descriptor_ = -1;
   uint64_t device_ = 0;
   std::atomic<bool> is_unsynced_{false};
   // The errno of the last write, or 0.
   std::atomic<int> write_failure_{0};
+  // Keeps a write from going to a deleted file after its mark has been copied.
+  std::mutex writing_;
 };
+
+// Opens the anchor that an ingest node keeps in memory, in /dev/shm/kestrel-UID under the path of its data folder. It
+// outlasts the process but not the boot, so no snapshot of a disk can take it back.
+Result<std::unique_ptr<AnchorFile>> open_anchor_in_memory(const std::filesystem::path& data,
+                                                          const std::filesystem::path& memory = "/dev/shm");
 
 }  // namespace kestrel

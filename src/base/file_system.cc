@@ -1,11 +1,15 @@
 #include "base/file_system.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <fstream>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/hash.h"
@@ -20,6 +24,20 @@ std::optional<dev_t> volume_of(const std::filesystem::path& file) {
 
 std::filesystem::path block_device_link(dev_t volume, const std::filesystem::path& sysfs) {
   return sysfs / fmt::format("dev/block/{}:{}", major(volume), minor(volume));
+}
+
+using Disks = std::set<std::filesystem::path>;
+
+// Gives the folders in sysfs of the whole disks that a block device lies on, or none if there is no such device.
+Disks disks_under(const std::filesystem::path& link) {
+  std::error_code unknown;
+  std::filesystem::path device = std::filesystem::canonical(link, unknown);
+  if (unknown) return {};
+  if (std::filesystem::exists(device / "partition", unknown)) device = device.parent_path();
+  Disks disks;
+  for (const auto& below : std::filesystem::directory_iterator{device / "slaves", unknown})
+    disks.merge(disks_under(below.path()));
+  return disks.empty() ? Disks{device} : disks;
 }
 
 }  // namespace
@@ -47,9 +65,17 @@ uint64_t device_serial(const std::filesystem::path& file, const std::filesystem:
   return 0;
 }
 
-bool are_on_one_volume(const std::filesystem::path& file, const std::filesystem::path& other) {
-  const std::optional<dev_t> volume = volume_of(file);
-  return volume && volume == volume_of(other);
+bool is_in_memory(const std::filesystem::path& file) {
+  struct statfs facts{};
+  return ::statfs(file.c_str(), &facts) == 0 && (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
+}
+
+bool may_share_a_disk(const std::filesystem::path& file, const std::filesystem::path& other,
+                      const std::filesystem::path& sysfs) {
+  if (is_in_memory(file) || is_in_memory(other)) return false;
+  const Disks ours = disks_under(block_device_link(volume_of(file).value_or(0), sysfs));
+  const Disks theirs = disks_under(block_device_link(volume_of(other).value_or(0), sysfs));
+  return ours.empty() || theirs.empty() || std::ranges::find_first_of(ours, theirs) != ours.end();
 }
 
 }  // namespace kestrel

@@ -16,7 +16,12 @@ constexpr bool are_different_devices(uint64_t serial, uint64_t other) {
   return serial != 0 && other != 0 && serial != other;
 }
 
-// Whether both exist, and are on one file system.
-bool are_on_one_volume(const std::filesystem::path& file, const std::filesystem::path& other);
+// Whether the file system that holds the file lives in memory, as tmpfs does.
+bool is_in_memory(const std::filesystem::path& file);
+
+// Whether a snapshot of the disk under one file may hold the other too. Partitions, logical volumes and arrays count as
+// the disks that they lie on. If the kernel names no disk for a file, as on btrfs, ZFS or NFS, it may be on any.
+bool may_share_a_disk(const std::filesystem::path& file, const std::filesystem::path& other,
+                      const std::filesystem::path& sysfs = "/sys");
 
 }  // namespace kestrel

@@ -85,6 +85,11 @@ bool keeps_vote(const NodeOptions& options) {
   return options.role == cluster::pb::INGEST || (options.role == cluster::pb::QUERY && !options.ingest.anchor.empty());
 }
 
+std::unique_ptr<AnchorFile> hold_anchor(const NodeOptions& options) {
+  if (options.role == cluster::pb::INGEST || options.ingest.anchor.empty()) return nullptr;
+  return std::make_unique<AnchorFile>(options.ingest.anchor, options.ingest.data);
+}
+
 }  // namespace
 
 Node::Node(NodeOptions options)
@@ -99,6 +104,7 @@ Node::Node(NodeOptions options)
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
                  directory_options(options, map_folder_.library().initial(), server_.url())),
+      held_anchor_(hold_anchor(options)),
       this_voter_(options.name, directory_.self().url(), options.ingest.data, options.ingest.anchor,
                   keeps_vote(options)) {
   for (size_t i = 0; i < server_.loop_count(); ++i) loops_.push_back(&server_.loop(i));

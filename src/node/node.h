@@ -94,6 +94,8 @@ class Node {
   MapFolder map_folder_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;
+  // Only an ingest node writes to its anchor. Any other holds it, so that the vote beside it is in a fit place.
+  const std::unique_ptr<AnchorFile> held_anchor_;
   snapshot::ThisVoter this_voter_;
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;

@@ -1,6 +1,7 @@
 #include "base/anchor.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -56,6 +57,35 @@ TEST_F(AnchorTest, ADamagedOneHasNoMarkAndCanBeWrittenAgain) {
     }
     EXPECT_EQ(AnchorFile(file_, data_).read().mark, std::nullopt) << offset;
   }
+}
+
+TEST_F(AnchorTest, IsMadeAgainWithItsMarkIfItIsDeleted) {
+  {
+    AnchorFile anchor{file_, data_};
+    anchor.write(kMark);
+    fs::remove_all(folder_.path() / "new");
+    EXPECT_TRUE(anchor.sync());
+    EXPECT_THAT(refusal(file_), HasSubstr("in use"));
+  }
+  AnchorFile anchor{file_, data_};
+  EXPECT_EQ(anchor.read().mark, kMark);
+
+  fs::remove_all(folder_.path() / "new");
+  std::ofstream{folder_.path() / "new"} << "in the way";
+  EXPECT_FALSE(anchor.sync());
+}
+
+TEST_F(AnchorTest, TheOneInMemoryIsFoundByTheDataFolder) {
+  value_or_fail(open_anchor_in_memory(data_, folder_.path()))->write(kMark);
+  EXPECT_EQ(value_or_fail(open_anchor_in_memory(data_ / "../data/", folder_.path()))->read().mark, kMark);
+  EXPECT_EQ(value_or_fail(open_anchor_in_memory(folder_.path() / "other", folder_.path()))->read().mark, std::nullopt);
+}
+
+TEST_F(AnchorTest, TheOneInMemoryFollowsNoLink) {
+  fs::create_directory(folder_.path() / "elsewhere");
+  fs::create_directory_symlink("elsewhere", folder_.path() / fmt::format("kestrel-{}", ::geteuid()));
+  EXPECT_FALSE(open_anchor_in_memory(data_, folder_.path()));
+  EXPECT_TRUE(fs::is_empty(folder_.path() / "elsewhere"));
 }
 
 TEST_F(AnchorTest, RefusesAFileThatCannotBeOne) {

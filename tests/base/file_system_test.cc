@@ -54,5 +54,32 @@ TEST(FileSystem, ADevicesSerialIsThatOfTheWholeDisk) {
   EXPECT_FALSE(are_different_devices(first, 0));
 }
 
+// The two files are on different file systems, and the made-up sysfs says what lies under each.
+TEST(FileSystem, PartitionsAndLogicalVolumesShareTheirDisk) {
+  const test::TempDir sysfs;
+  const fs::path& folder = sysfs.path();
+  const auto put = [&](const fs::path& file, const char* device) {
+    struct stat facts{};
+    ASSERT_EQ(::stat(file.c_str(), &facts), 0);
+    const fs::path link = sysfs / fmt::format("dev/block/{}:{}", major(facts.st_dev), minor(facts.st_dev));
+    fs::remove(link);
+    fs::create_symlink(sysfs / device, link);
+  };
+  for (const char* made : {"dev/block", "sda/sda1", "sda/sda2", "sdb", "dm-0/slaves"})
+    fs::create_directories(sysfs / made);
+  for (const char* mark : {"sda/sda1/partition", "sda/sda2/partition"}) std::ofstream{sysfs / mark} << "1\n";
+  fs::create_symlink("../../sda/sda2", sysfs / "dm-0/slaves/sda2");
+
+  put("/proc", "sda/sda1");
+  EXPECT_TRUE(may_share_a_disk("/proc", "/sys", folder)) << "the kernel names no disk for the second";
+  for (const char* device : {"sda/sda2", "dm-0"}) {
+    put("/sys", device);
+    EXPECT_TRUE(may_share_a_disk("/proc", "/sys", folder)) << device;
+  }
+  put("/sys", "sdb");
+  EXPECT_FALSE(may_share_a_disk("/proc", "/sys", folder));
+  EXPECT_FALSE(may_share_a_disk("/dev/shm", "/proc", folder));
+}
+
 }  // namespace
 }  // namespace kestrel

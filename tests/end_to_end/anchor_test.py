@@ -115,11 +115,18 @@ class Anchors(Nodes):
             self.start("i0", ingest=("i0",))
             self.await_status("i0", "its disk is an old copy")
 
-    def test_an_anchor_in_the_data_folder_is_refused(self):
-        place = ["--data", self.folder / "i0", "--anchor", self.folder / "i0/anchor", "--listen", "127.0.0.1:0"]
-        refused = run("node", "--role", "ingest", "--name", "i0", "--map", self.map, "--ingest", self.url("i0"), *place)
-        self.assertNotEqual(refused.returncode, 0)
-        self.assertIn("lies in the data folder", refused.stderr)
+    def test_no_node_starts_with_an_unfit_anchor(self):
+        self.start("i0")
+        self.await_start("i0")
+        (self.folder / "short").write_text("hello")
+        faults = {"n/anchor": "lies in the data folder", "short": "is not an anchor", "short/anchor": "cannot open"}
+        faults["anchors/i0"] = "is in use"
+        for role in ("ingest", "query"):
+            for anchor, words in faults.items():
+                place = ["--data", self.folder / "n", "--anchor", self.folder / anchor, "--listen", "127.0.0.1:0"]
+                refused = run("node", "--role", role, "--name", "n", "--map", self.map, "--ingest", self.url("i0"), *place)
+                self.assertNotEqual(refused.returncode, 0)
+                self.assertIn(words, refused.stderr)
 
 
 class NoAnchors(Nodes):
