@@ -1,5 +1,7 @@
 # Anchors and eras
 
+[A safe default](safe-default.md) has since given every ingest node an anchor in memory, and lets none vote on its own disk's word.
+
 ## The problem
 
 Three known ways to lose confirmed data, and two to give stale answers in silence, had two causes.

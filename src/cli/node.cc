@@ -61,13 +61,17 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   // restart. A machine that is rolled back with it could turn answers back, so the units and the chart keep a query
   // node's in memory. Put it on a disk where that never happens. See journal/lasting-votes.md.
   app.add_option("--anchor", node.ingest.anchor,
-                 "A file of the node's own on another volume, which shows if the data folder is restored")
+                 "A file of the node's own on another disk, which shows after a reboot if the data was restored")
       ->type_name("FILE");
   // Loses nothing when a whole machine is rolled back with its anchor. It is off, as one node of three then cannot
   // restart while another is down. Turn it on where machines may be restored from images. See
   // journal/anchor-and-eras.md.
   app.add_flag("--cautious-restart", node.ingest.restarts_cautiously,
                "Ingest: after a start, vote only once a node of every majority has been heard");
+  // Starts a node that waits as nothing vouches for its disk. It is off, as a restored volume could then lose confirmed
+  // data. Turn it on for one start, when `status` says so. See journal/safe-default.md.
+  app.add_flag("--trust-disk", node.ingest.trusts_disk,
+               "Ingest: vote though no anchor or other node shows that the data was not restored");
   // Saves nearly half of the traffic nodes' CPU and memory. It is off, as a lost owner's successor then takes seconds
   // longer and judges some jams differently. Turn it on where that is worth the saving. See journal/followers.md.
   app.add_flag(

@@ -1,5 +1,7 @@
 #include "ingest/ingest_role.h"
 
+#include <spdlog/spdlog.h>
+
 #include "ingest/pipeline.h"
 #include "net/loop_thread.h"
 #include "store/rocks_disk.h"
@@ -21,11 +23,19 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
       .url = directory.self().url(), .seeds = directory.ingest_urls(), .budgets = options.budgets};
   replica.room_wanted = [&directory] { return room_wanted_on(directory.self().machine(), *directory.view()); };
   replica.restarts_cautiously = options.restarts_cautiously;
+  replica.trusts_disk = options.trusts_disk;
   return replica;
 }
 
 std::unique_ptr<AnchorFile> open_anchor(const IngestOptions& options) {
   return options.anchor.empty() ? nullptr : std::make_unique<AnchorFile>(options.anchor, options.data);
+}
+
+// Without it the node is as safe, but needs other nodes at every start.
+std::unique_ptr<AnchorFile> try_anchor_in_memory(const IngestOptions& options) {
+  Result<std::unique_ptr<AnchorFile>> anchor = open_anchor_in_memory(options.data);
+  if (!anchor) spdlog::warn("there is no anchor in memory: {}", anchor.error().message);
+  return anchor ? std::move(*anchor) : nullptr;
 }
 
 }  // namespace
@@ -34,9 +44,10 @@ struct IngestRole::Parts {
   Parts(const map::Library& maps, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
       : reserve_bytes(options.budgets.reserve_bytes),
         anchor(open_anchor(options)),
+        anchor_in_memory(try_anchor_in_memory(options)),
         replica_thread("replica", options.credentials),
         pipeline_thread("pipeline", options.credentials),
-        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get())),
+        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get(), anchor_in_memory.get())),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
         pipeline(
@@ -54,6 +65,7 @@ struct IngestRole::Parts {
 
   const uint64_t reserve_bytes;
   const std::unique_ptr<AnchorFile> anchor;
+  const std::unique_ptr<AnchorFile> anchor_in_memory;
   net::LoopThread replica_thread;
   net::LoopThread pipeline_thread;
   std::unique_ptr<store::Disk> disk;

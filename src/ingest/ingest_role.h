@@ -18,10 +18,11 @@ namespace kestrel::ingest {
 struct IngestOptions {
   // The node's data folder.
   std::filesystem::path data;
-  // The file of base/anchor.h, or empty for none.
+  // A file of base/anchor.h that outlasts a reboot, or empty for none. The node keeps another in memory.
   std::filesystem::path anchor;
-  // store::ReplicaOptions explains this option.
+  // store::ReplicaOptions explains these two options.
   bool restarts_cautiously = false;
+  bool trusts_disk = false;
   // The node presents these when it calls other nodes.
   net::Credentials credentials;
   // The cluster's secret before the one in `credentials`, if that has just been changed.

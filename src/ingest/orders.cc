@@ -146,7 +146,7 @@ net::Future<std::monostate> OrderBook::spread_progress() {
   return spread;
 }
 
-// Ends once one query node's disk has the order, or none will.
+// Ends once the disks of most voting query nodes have the order, or any query node's if none votes, or no more will.
 net::Future<std::monostate> OrderBook::tell_witnesses(const store::Receipt& order) {
   snapshot::pb::StoredOrder stored;
   stored.set_cluster(replica_.status()->cluster);
@@ -160,10 +160,14 @@ net::Future<std::monostate> OrderBook::tell_witnesses(const store::Receipt& orde
   const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::QUERY);
   const net::Future<std::monostate> told;
   if (urls.empty()) told.set({});
+  const auto& voters = snapshot::current_group(newest->manifest.electorate(), /*of_query_nodes=*/true).voters();
   const auto left = std::make_shared<size_t>(urls.size());
+  const auto needed = std::make_shared<int>(voters.size() / 2 + 1);
   for (const std::string& url : urls) {
-    scope_.call(url, snapshot::kWitnessOrder, stored, kWitnessPatience, [told, left](const auto& kept) {
-      if (kept || --*left == 0) told.set({});
+    const bool counts = voters.empty() || std::ranges::count(voters, url, &snapshot::pb::Voter::url) > 0;
+    scope_.call(url, snapshot::kWitnessOrder, stored, kWitnessPatience, [=](const auto& kept) {
+      *needed -= kept && counts ? 1 : 0;
+      if (--*left == 0 || *needed == 0) told.set({});
     });
   }
   return told;

@@ -45,6 +45,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
+      witnesses_(options.self_url),
       switcher_(loop, router, voter_of(options), views, switcher_hooks(), options.votes),
       publisher_(
           loop, store_, bulletin_, calendar_, views, leadership, maps,
@@ -106,12 +107,19 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
       .hurry = [this] { publisher_.hurry(); },
       .hear_of = [this](SnapshotId id, const store::pb::Era& era) { replica_.hear_of({id, store::Era::from(era)}); },
       .hear_of_order = hear_of_order,
+      .hear_witness = std::bind_front(&Pipeline::hear_witness, this),
       .cluster = [this] { return replica_.status()->cluster; },
       .is_whole = [this](SnapshotId through) { return replica_.is_whole(through); },
       .missing = [this] { return replica_.status()->missing; },
       .least_target = [this] { return replica_.status()->least_target; },
       .rebuilt_in = [this] { return replica_.status()->rebuilt_in; },
       .is_changing_members = [this] { return replica_.status()->is_changing_members; }};
+}
+
+void Pipeline::hear_witness(const snapshot::pb::Note& note, uint64_t cluster) {
+  const auto status = replica_.status();
+  if (status->counts || cluster == 0) return;
+  if (const auto seen = witnesses_.hear(note, status->newest_on_disk, cluster)) replica_.note_witnesses(*seen);
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {

@@ -11,6 +11,7 @@
 #include "ingest/overrides/override_desk.h"
 #include "ingest/overrides/override_fitter.h"
 #include "ingest/overrides/override_rescue.h"
+#include "ingest/query_witnesses.h"
 #include "ingest/owner/owners.h"
 #include "snapshot/publishing/publisher.h"
 #include "snapshot/service/switcher.h"
@@ -55,6 +56,7 @@ class Pipeline {
 
  private:
   snapshot::Switcher::Hooks switcher_hooks();
+  void hear_witness(const snapshot::pb::Note& note, uint64_t cluster);
   net::Task<Result<>> complete(snapshot::pb::Manifest& manifest);
 
   const Secrets secrets_;
@@ -65,6 +67,7 @@ class Pipeline {
   snapshot::StoreOrigin origin_;
   snapshot::Relay relay_;
   OverrideFitter fitter_;
+  QueryWitnesses witnesses_;
   snapshot::Switcher switcher_;
   snapshot::Publisher publisher_;
   Owners adopted_;

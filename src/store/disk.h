@@ -54,10 +54,13 @@ class Disk {
     int64_t placed_unix_ms = 0;
     std::vector<File> files;
     bool lacks_journal = false;
+    bool is_in_memory = false;
     // As in base/file_system.h.
     uint64_t device = 0;
-    // Empty if the node has no anchor.
+    // The one that the operator has named, if any.
     std::optional<AnchorFacts> anchor;
+    // The one in memory, unless that cannot be had.
+    std::optional<AnchorFacts> anchor_in_memory;
   };
 
   virtual ~Disk() = default;
@@ -76,7 +79,7 @@ class Disk {
   virtual void sift_by_notes(std::function<IsNeeded(const std::string&)> /*read_note*/) {}
 
   // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
-  // After a write that succeeded, and before `done`, the anchor gets the mark.
+  // After a write that succeeded, and before `done`, the anchors get the mark.
   virtual void write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) = 0;
   // Syncs the marks of all finished writes. Neither a delay nor a failure here concerns the table.
   virtual void sync_anchor(Done<> done) = 0;

@@ -47,6 +47,9 @@ struct ReplicaOptions {
   // then lost if a whole machine is rolled back with its anchor. It is off, as a node of three could not restart while
   // another is down. Turn it on where machines may be restored from images. See journal/anchor-and-eras.md.
   bool restarts_cautiously = false;
+  // The operator vouches for the disk (replica/vouching.h), so that a node can start when nothing else does. It is off,
+  // as a restored volume could then lose confirmed data. Turn it on for one start. See journal/safe-default.md.
+  bool trusts_disk = false;
 };
 
 }  // namespace kestrel::store

@@ -90,6 +90,11 @@ class Replica::Host final : public Node::Listener {
     if (named.snapshot != 0 && !looked_for_.contains(named)) named_.insert(named);
   }
 
+  void note_witnesses(SnapshotId seen) {
+    const std::lock_guard lock{mutex_};
+    witnesses_saw_ = seen;
+  }
+
   bool is_whole(SnapshotId through) const {
     const std::lock_guard lock{mutex_};
     const auto is_later_order = [&](const Named& named) { return named.order && named.snapshot >= through; };
@@ -161,6 +166,11 @@ class Replica::Host final : public Node::Listener {
     return named_;
   }
 
+  std::optional<SnapshotId> witnesses_saw() override {
+    const std::lock_guard lock{mutex_};
+    return witnesses_saw_;
+  }
+
   void on_looked_for(const Named& named) override {
     const std::lock_guard lock{mutex_};
     named_.erase(named);
@@ -196,6 +206,7 @@ class Replica::Host final : public Node::Listener {
   std::set<SnapshotId> in_use_;
   std::set<Named> named_;
   std::set<Named> looked_for_;
+  std::optional<SnapshotId> witnesses_saw_;
   std::shared_ptr<const ReplicaStatus> status_ =
       std::make_shared<const ReplicaStatus>(ReplicaStatus{.state = "starting"});
 
@@ -263,6 +274,7 @@ void Replica::forget_left_behind(SnapshotId id, SnapshotId back_in) { host_->for
 void Replica::keep(std::set<SnapshotId> in_use) { host_->keep(std::move(in_use)); }
 void Replica::spread_progress(Callback<void()> done) { host_->spread_progress(std::move(done)); }
 void Replica::hear_of(const Named& named) { host_->hear_of(named); }
+void Replica::note_witnesses(SnapshotId seen) { host_->note_witnesses(seen); }
 bool Replica::is_whole(SnapshotId through) const { return host_->is_whole(through); }
 std::shared_ptr<const ReplicaStatus> Replica::status() const { return host_->status(); }
 

@@ -63,7 +63,7 @@ struct ReplicaStatus {
   // How long a batch that a majority had received has last waited for their disks.
   Duration sync_wait{0};
   bool lacks_journal = false;
-  // For the operator. Empty if the anchor would show that the data folder or its volume was restored.
+  // For the operator. Empty if the node's anchors work as they should.
   std::string anchor_warning;
   SnapshotId oldest_snapshot = 0;
   // Of the snapshots that are kept, with one manifest of each.
@@ -141,6 +141,9 @@ class Replica {
   void keep(std::set<SnapshotId> in_use);
   // The store stops if it lacks this. Repeats are cheap.
   void hear_of(const Named& named);
+  // Most voting query nodes have been heard, and all that they name has gone to hear_of(). They can vouch for the disk
+  // if it has few snapshots after `seen` (replica/vouching.h).
+  void note_witnesses(SnapshotId seen);
   // Whether it has looked for all of those, and is not stopped. Orders that came after the snapshot `through` need
   // not have been looked for: it cannot be blamed for lacking them, and they may never end.
   bool is_whole(SnapshotId through = UINT64_MAX) const;

@@ -90,8 +90,8 @@ struct Table {
 
 class RocksDisk final : public Disk {
  public:
-  RocksDisk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor)
-      : loop_(loop), folder_(fs::absolute(folder)), anchor_(anchor) {
+  RocksDisk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor, AnchorFile* anchor_in_memory)
+      : loop_(loop), folder_(fs::absolute(folder)), anchor_(anchor), anchor_in_memory_(anchor_in_memory) {
     while (lanes_.size() < kLanes) lanes_.emplace_back(file_writers_.get_executor());
   }
 
@@ -141,13 +141,19 @@ class RocksDisk final : public Disk {
   void write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) override {
     run(table_writer_, std::move(done), [this, changes = std::move(changes), mark] {
       Result<> written = with_table([&](Table& table) { return table.log->write(changes); });
-      if (written && mark && anchor_ != nullptr) anchor_->write(*mark);
+      for (AnchorFile* anchor : {anchor_in_memory_, anchor_}) {
+        if (written && mark && anchor != nullptr) anchor->write(*mark);
+      }
       return written;
     });
   }
 
   void sync_anchor(Done<> done) override {
-    run(anchor_syncer_, std::move(done), [this] { return anchor_ != nullptr ? anchor_->sync() : Result<>{}; });
+    run(anchor_syncer_, std::move(done), [this] {
+      // This makes it again if it was deleted. Without a mark it vouches for nothing, so a failure does no harm.
+      if (anchor_in_memory_ != nullptr) std::ignore = anchor_in_memory_->sync();
+      return anchor_ != nullptr ? anchor_->sync() : Result<>{};
+    });
   }
 
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override {
@@ -284,8 +290,10 @@ class RocksDisk final : public Disk {
                   .placed_unix_ms = table->medium.placed_unix_ms()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     opened.lacks_journal = lacks_journal(folder_);
+    opened.is_in_memory = is_in_memory(folder_);
     opened.device = device_serial(folder_);
     if (anchor_ != nullptr) opened.anchor = anchor_->read();
+    if (anchor_in_memory_ != nullptr) opened.anchor_in_memory = anchor_in_memory_->read();
     table_ = std::move(table);
     return opened;
   }
@@ -306,6 +314,7 @@ class RocksDisk final : public Disk {
   net::Loop& loop_;
   const fs::path folder_;
   AnchorFile* const anchor_;
+  AnchorFile* const anchor_in_memory_;
   std::shared_mutex table_mutex_;
   std::unique_ptr<Table> table_;
   std::atomic<bool> is_purging_{false};
@@ -323,8 +332,8 @@ class RocksDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor) {
-  return std::make_unique<RocksDisk>(loop, folder, anchor);
+std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor, AnchorFile* anchor_in_memory) {
+  return std::make_unique<RocksDisk>(loop, folder, anchor, anchor_in_memory);
 }
 
 }  // namespace kestrel::store

@@ -1,13 +1,12 @@
 """Ingest nodes with anchors, whose volumes are restored or who are salvaged apart."""
 
-import json
 import shutil
 import signal
 import time
 import unittest
 from unittest import mock
 
-from harness import command, get, run, succeed, wait_for
+from harness import command, get, run, wait_for
 from ingest_nodes import Nodes
 
 ALL = ("i0", "i1", "i2")
@@ -27,7 +26,7 @@ class Anchors(Nodes):
 
     def test_a_restored_volume_waits_for_the_peer_though_no_query_node_knows_better(self):
         self.found(ALL, "q0")
-        self.await_status("i0", "i0, i1, i2: the anchor is on the data's volume")
+        self.await_status("i0", "i0, i1, i2: the anchor may be on the data's disk")
         usual = self.trip_ms("q0")
         self.kill("i2", "i1", "q0")
         restore = self.snapshot_volume("i1")
@@ -129,12 +128,54 @@ class Anchors(Nodes):
                 self.assertIn(words, refused.stderr)
 
 
-class NoAnchors(Nodes):
-    def test_status_warns(self):
-        self.found(("i0",), "q0")
-        wait_for("the warning", lambda: "i0: there is no --anchor" in succeed("status", "--url", self.url("q0")))
-        nodes = json.loads(succeed("status", "--url", self.url("q0"), "--json"))["nodes"]
-        self.assertEqual([one["node"]["name"] for one in nodes if "anchorWarning" in one["report"]], ["i0"])
+class DefaultAnchors(Nodes):
+    waived = ()
+
+    def flags_of(self, name):
+        return ["--trust-disk"] * (name in self.waived)
+
+    def await_state(self, name, words):
+        wait_for(f"status to say '{words}'", lambda: words in run("status", "--url", self.url(name)).stdout)
+        self.assertEqual(self.ask(name, "DrawVersion", {}).get("code"), "unavailable")
+
+    def test_two_of_three_go_on_after_a_crash_and_with_a_query_node_or_a_waiver_after_a_power_cut(self):
+        self.found(ALL, "q0")
+        self.assertNotIn("anchor", run("status", "--url", self.url("i0")).stdout)
+        self.anchor_in_memory("i1").unlink()
+        wait_for("the anchor to be made again", self.anchor_in_memory("i1").exists)
+        self.kill(*ALL, "q0")
+        self.start("i0", "i1")
+        self.await_snapshot_of_a_new_batch("i1")
+
+        self.start("q0")
+        wait_for("answers", lambda: self.trip_ms("q0"))
+        self.cut_power("i0", "i1", "q0")
+        self.start("i0", "i1")
+        self.await_state("i0", "start it once with --trust-disk")
+        self.start("q0")
+        self.await_snapshot_of_a_new_batch("i1")
+
+        self.cut_power("i0", "i1", "q0")
+        self.waived = ALL
+        self.start("i0", "i1")
+        self.await_snapshot_of_a_new_batch("i1")
+        wait_for("the warning", lambda: "--trust-disk is on" in run("status", "--url", self.url("i0")).stdout)
+
+    def test_a_volume_that_is_restored_across_a_reboot_waits_for_the_peer(self):
+        self.found(ALL, "q0")
+        usual = self.trip_ms("q0")
+        self.kill("i2", "i1")
+        restore = self.snapshot_volume("i1")
+        self.start("i1")
+        self.slow_all_roads("i1")
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+        self.cut_power("i0", "i1", "q0")
+        restore()
+        self.start("i1", "i2", "q0")
+        self.await_state("i1", "query nodes have seen later data")
+        self.start("i0")
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+        self.assertNotIn("went on from an old copy", run("status", "--url", self.url("i1")).stdout)
 
 
 if __name__ == "__main__":

@@ -11,13 +11,13 @@ import time
 import unittest
 
 from harness import as_admin, command, get, post, run, succeed, wait_for
-from ingest_nodes import Nodes
+from ingest_nodes import Nodes, UnguardedNodes
 from known_bug import expect_known_bug
 
 PACKED_FIX_BYTES = 16
 
 
-class Disks(Nodes):
+class Disks(UnguardedNodes):
     def stored(self, name):
         found = b""
         for file in (self.folder / name / "store").rglob("*"):
@@ -225,7 +225,7 @@ class Disks(Nodes):
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 
 
-class YoungCopy(Nodes):
+class YoungCopy(UnguardedNodes):
     snapshot_period = 5
 
     def test_one_that_lacks_only_an_override_which_no_snapshot_had_stops_the_store(self):

@@ -55,6 +55,14 @@ class Nodes(unittest.TestCase):
             process.kill()
             process.wait()
 
+    def anchor_in_memory(self, name):
+        return Path(f"/dev/shm/kestrel-{os.geteuid()}{self.folder.resolve()}/{name}/anchor")
+
+    def cut_power(self, *names):
+        self.kill(*names)
+        for name in names:
+            self.anchor_in_memory(name).unlink(missing_ok=True)
+
     def await_start(self, name):
         wait_for(f"{name} to start", lambda: get(self.url(name) + "/live")[0] == 200)
 
@@ -87,3 +95,15 @@ class Nodes(unittest.TestCase):
             shutil.copytree(contents, inodes.rename(self.folder / name), dirs_exist_ok=True)
 
         return restore
+
+
+class UnguardedNodes(Nodes):
+    """The ingest nodes start after a reboot and with --trust-disk, so they vote with whatever disk they have."""
+
+    def flags_of(self, name):
+        return ["--trust-disk"]
+
+    def start(self, *names, **settings):
+        for name in names:
+            self.anchor_in_memory(name).unlink(missing_ok=True)
+        super().start(*names, **settings)

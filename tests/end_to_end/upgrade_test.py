@@ -62,6 +62,8 @@ class OldCluster(unittest.TestCase):
             log = self.enterContext(open(self.folder / f"{role}.log", "w"))
             self.addCleanup(lambda path=Path(log.name): print(path.read_text()))
             words = node_command(self.folder, role, url, ingest_url)
+            # Before 0.10.0 a query node noted nothing, so only the operator can vouch for the only ingest node.
+            words += ["--trust-disk"] * (not (self.folder / "query/last-snapshot").exists())
             self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log, env=self.environment))
 
     def await_answers(self):

@@ -14,14 +14,14 @@
 
 namespace kestrel::store {
 
-// An ingest node's store on a real disk and a real port.
+// An ingest node's store on a real disk and a real port. It has no anchor.
 class LocalNode {
  public:
   LocalNode(const std::string& listen, const std::filesystem::path& folder, const std::vector<std::string>& seeds,
             const Budgets& budgets)
       : server_({.listen = listen}),
         disk_(make_rocks_disk(thread_.loop(), folder)),
-        replica_(thread_.loop(), router_, *disk_, {.url = server_.url(), .seeds = seeds, .budgets = budgets}) {
+        replica_(thread_.loop(), router_, *disk_, {.url = server_.url(), .seeds = seeds, .budgets = budgets, .trusts_disk = true}) {
     server_.start(router_);
   }
   ~LocalNode() {

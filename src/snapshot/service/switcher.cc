@@ -64,9 +64,12 @@ Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, 
       scope_(loop) {
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     const pb::Note& note = call.request();
+    // If the store has only just opened, this is 0, and what the note names may be passed over.
+    const uint64_t cluster = hooks_.cluster();
     tell_store_of(note);
     contacts_.hear_request(note, scope_.now());
     if (note.has_staging()) {
+      hooks_.hear_witness(note, cluster);
       query_nodes_.hear(note, scope_.now());
       query_node_heard_ = scope_.now();
     }

@@ -40,6 +40,8 @@ class Switcher {
     std::function<void(SnapshotId, const store::pb::Era&)> hear_of = [](SnapshotId, const store::pb::Era&) {};
     // Likewise for an order that it has confirmed.
     std::function<void(const pb::StoredOrder&)> hear_of_order = [](const pb::StoredOrder&) {};
+    // A query node has sent this note, and those two have had all that it names of that cluster.
+    std::function<void(const pb::Note&, uint64_t)> hear_witness = [](const pb::Note&, uint64_t) {};
     // The store's id, or 0.
     std::function<uint64_t()> cluster = [] { return 0; };
     // Whether the store is known to have built on all of those, but for orders after this snapshot. No switch to it

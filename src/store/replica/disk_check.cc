@@ -23,22 +23,36 @@ std::string_view sign_of_another_volume(const Disk::Opened& opened, bool has_mar
   return "";
 }
 
+std::optional<Progress> progress_in(const std::optional<AnchorFacts>& anchor, uint64_t cluster, MemberId node) {
+  const std::optional<AnchorMark> mark = anchor ? anchor->mark : std::nullopt;
+  if (!mark || mark->cluster != cluster || mark->node != node.value) return std::nullopt;
+  return Progress{mark->epoch, mark->sequence};
+}
+
 }  // namespace
 
 std::optional<Progress> anchored_progress(const Disk::Opened& opened, uint64_t cluster, MemberId node) {
-  const std::optional<AnchorMark> mark = opened.anchor ? opened.anchor->mark : std::nullopt;
-  if (!mark || mark->cluster != cluster || mark->node != node.value) return std::nullopt;
-  return Progress{mark->epoch, mark->sequence};
+  return std::max(progress_in(opened.anchor, cluster, node), progress_in(opened.anchor_in_memory, cluster, node));
+}
+
+bool has_vouching_anchor(const Disk::Opened& opened, uint64_t cluster, MemberId node, uint64_t served_in,
+                         const pb::Footing& footing) {
+  const auto vouches = [&](const std::optional<AnchorFacts>& anchor) {
+    const std::optional<Progress> mark = progress_in(anchor, cluster, node);
+    return mark && mark->epoch >= served_in && !anchor->has_moved && !anchor->shares_volume;
+  };
+  return vouches(opened.anchor_in_memory) || (footing.has_anchor() && vouches(opened.anchor));
 }
 
 bool check_disk(const Disk::Opened& opened, Progress progress, bool is_own, pb::Roster& stored) {
   const std::string before = stored.SerializeAsString();
   const std::optional<Progress> anchored = anchored_progress(opened, stored.cluster(), member_at(stored.url()));
+  const bool has_mark = progress_in(opened.anchor, stored.cluster(), member_at(stored.url())).has_value();
   const Progress excused{stored.footing().excused().epoch(), stored.footing().excused().sequence()};
   const bool was_whole = stored.trusted() || stored.copied();
   const bool is_behind = anchored > std::max(progress, excused);
   const std::string_view sign_of_copy = are_files_copied(opened, progress, stored) ? "the data folder is a copy"
-                                        : is_own ? sign_of_another_volume(opened, anchored.has_value(), stored)
+                                        : is_own ? sign_of_another_volume(opened, has_mark, stored)
                                                  : "";
 
   if (opened.lost_writes) spdlog::warn("store: the disk has lost writes that were synced");
@@ -57,7 +71,7 @@ bool check_disk(const Disk::Opened& opened, Progress progress, bool is_own, pb::
   stored.set_place(opened.place);
   if (is_own) {
     stored.mutable_footing()->set_device(opened.device);
-    if (!anchored) stored.mutable_footing()->clear_has_anchor();
+    if (!has_mark) stored.mutable_footing()->clear_has_anchor();
   }
   return stored.SerializeAsString() != before;
 }

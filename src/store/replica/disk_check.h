@@ -18,8 +18,13 @@
 
 namespace kestrel::store {
 
-// How far the anchor has seen this node get in this cluster. Empty if it has no such mark.
+// How far either anchor has seen this node get in this cluster. Empty if they have no such mark.
 std::optional<Progress> anchored_progress(const Disk::Opened& opened, uint64_t cluster, MemberId node);
+
+// Whether an anchor would have shown it if the disk were old. One that may have been restored with the disk would not,
+// nor one that has failed, or that was not written in `served_in`, the last epoch in which the node served.
+bool has_vouching_anchor(const Disk::Opened& opened, uint64_t cluster, MemberId node, uint64_t served_in,
+                         const pb::Footing& footing);
 
 // Enters the findings in the roster that the disk holds, and gives true if that changed it. `progress` is how far the
 // disk has got, and `is_own` is false for a disk that was written at another URL.

@@ -4,6 +4,7 @@
 
 #include "store/hello.h"
 #include "store/replica/survey.h"
+#include "store/replica/vouching.h"
 
 namespace kestrel::store {
 namespace {
@@ -30,6 +31,7 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
       random_(random),
       listener_(listener),
       made_(loop.now()),
+      is_vouched_for_(start.is_vouched_for),
       confirmed_(start.roster ? start.roster->cluster() : start.confirmed),
       seeds_(options.seeds.begin(), options.seeds.end()),
       storage_(scope_, disk, [this](const Error& failure) { restart(start_after(failure)); }),
@@ -75,6 +77,9 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_state(state());
   reply.set_is_stopped(missing_.id() != 0);
   logs_.synced_ends().save(*reply.mutable_ends());
+  reply.set_newest_snapshot(catalog_.newest_id());
+  if (lacks_journal_) reply.set_disk_danger("its data is on a file system with no journal");
+  if (is_in_memory_) reply.set_disk_danger("its data is on a file system in memory");
   reply.set_blobs_to_copy(snapshots_.blobs_to_copy());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) {
     newest->covered_everywhere().save(*reply.mutable_covered());
@@ -93,7 +98,7 @@ net::Task<Result<pb::Nothing>> Node::on_init(pb::InitRequest& request) {
   roster.set_cluster(request.cluster());
   roster.set_trusted(true);
   Membership{.version = {.step = 1}, .voters = *members}.save(*roster.mutable_membership());
-  restart({.afresh = true, .roster = std::move(roster), .cause = "a new cluster is being made"});
+  restart({.afresh = true, .roster = std::move(roster), .cause = "a new cluster is being made", .is_vouched_for = true});
   co_return pb::Nothing{};
 }
 
@@ -108,8 +113,11 @@ net::Task<> Node::open(const Start& start) {
   co_await scope_.sleep(start.delay);
   const Disk::Opened opened = co_await storage_.open(start.afresh);
   lacks_journal_ = opened.lacks_journal;
+  is_in_memory_ = opened.is_in_memory;
   anchor_ = opened.anchor;
+  has_anchor_in_memory_ = opened.anchor_in_memory.has_value();
   co_await roster_.load(opened);
+  is_vouched_for_ |= options_.trusts_disk || roster_.has_vouching_anchor();
   if (start.roster) roster_.create(*start.roster);
   blobs_.load(opened.files);
   co_await catalog_.load();
@@ -130,14 +138,7 @@ net::Task<> Node::open(const Start& start) {
 }
 
 net::Task<std::optional<uint64_t>> Node::survey() {
-  set_state(roster_.outdated()
-                ? "waiting for ingest nodes with sound disks, as its own is an old copy or has lost writes"
-            : roster_.cluster() != 0 && options_.restarts_cautiously
-                ? "waiting for enough other ingest nodes, as --cautious-restart asks"
-            : roster_.cluster() != 0 ? "waiting for a majority of ingest nodes"
-            : roster_.other_owner().empty()
-                ? "blank, and waiting for `kestrel init` or for its cluster's other nodes"
-                : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner()));
+  set_state(survey_state());
   // By any peer so far: one that has answered may be gone before there is a verdict.
   Progress remembered;
   const auto distrust_if_old = [&] {
@@ -148,27 +149,35 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   Verdict verdict;
   while (true) {
     const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
-    verdict = judge(roster_, replies, options_.restarts_cautiously);
+    heed_witnesses(replies);
+    verdict = judge(roster_, replies, is_cautious());
     if (verdict.kind == Verdict::Kind::kOtherCluster) break;
     remembered = std::max(remembered, verdict.remembered);
     if (roster_.trusted()) distrust_if_old();
     for (const uint64_t era : find_working_rivals(roster_, replies)) roster_.note_rival(era);
     const bool has_grown = Membership::version_of(verdict.roster.membership()) > roster_.membership().version;
     const Membership members = has_grown ? Membership::from(verdict.roster.membership()) : roster_.membership();
-    if (roster_.outdated() && members.all_voters() == Members{roster_.self()}) {
+    const bool is_lone = members.all_voters() == Members{roster_.self()};
+    if (roster_.outdated() && is_lone) {
       set_state(
           "the only ingest node, and its disk is an old copy or has lost writes; put any newer disk back, or run "
           "`kestrel members salvage --accept-data-loss`");
-    } else if (verdict.kind == Verdict::Kind::kOwnCluster) {
+    } else if (verdict.kind != Verdict::Kind::kOwnCluster) {
+      set_state(survey_state());
+    } else {
       // No peer has answered, or none that a copy could lean on.
-      const bool may_be_old = roster_.copied() || options_.restarts_cautiously;
+      const bool may_be_old = roster_.copied() || is_cautious();
       const bool is_alone = verdict.roster.cluster() == 0 || (may_be_old && !verdict.roster.trusted());
-      if (!is_alone || confirmed_ == roster_.cluster() ||
-          are_seeds_accounted_for(roster_, options_.seeds, answers_, options_.restarts_cautiously))
+      if (is_alone && confirmed_ != roster_.cluster() &&
+          !are_seeds_accounted_for(roster_, options_.seeds, answers_, is_cautious())) {
+        set_state(
+            "waiting for the other nodes of --ingest, as its disk is from a cluster without them; if that is "
+            "the right cluster, take them out of --ingest");
+      } else if (is_lone && !is_vouched_for_) {
+        set_state(unvouched_state());
+      } else {
         break;
-      set_state(
-          "waiting for the other nodes of --ingest, as its disk is from a cluster without them; if that is "
-          "the right cluster, take them out of --ingest");
+      }
     }
     for (const Member& member : newest_membership_in(replies).everyone()) seeds_.insert(member.url);
     co_await scope_.sleep(kNodeRetryPause);
@@ -199,6 +208,15 @@ net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {
     if (replies[node]) answers_[urls[node]] = replies[node]->roster();
   }
   co_return replies;
+}
+
+void Node::heed_witnesses(const std::vector<Result<pb::HelloReply>>& replies) {
+  if (is_vouched_for_ || roster_.cluster() == 0) return;
+  // In this order, what is named includes all that the witnesses have named.
+  const std::optional<SnapshotId> seen = listener_.witnesses_saw();
+  lacks_named_ = !hold_all_named(listener_.all_named(), roster_, logs_, catalog_, replies);
+  is_vouched_for_ = seen && !lacks_named_ && is_recent(*seen, catalog_);
+  if (is_vouched_for_) spdlog::info("store: most voting query nodes have seen nothing that the ingest nodes lack");
 }
 
 // A lone disk that once had the node's peers as members passes the survey, whatever has become of them since. The
@@ -238,13 +256,17 @@ net::Task<> Node::stop_for_rivals() {
   }
 }
 
+net::Task<> Node::sync_anchor() {
+  const Result<> synced = co_await storage_.sync_anchor();
+  if (anchor_) roster_.note_anchor_synced(synced.has_value());
+  if (!synced && anchor_failure_.empty()) spdlog::warn("store: {}", synced.error().message);
+  anchor_failure_ = synced ? "" : synced.error().message;
+}
+
 net::Task<> Node::keep_anchor_synced() {
   while (true) {
-    const Result<> synced = co_await storage_.sync_anchor();
-    if (synced) roster_.note_anchor_synced();
-    if (!synced && anchor_failure_.empty()) spdlog::warn("store: {}", synced.error().message);
-    anchor_failure_ = synced ? "" : synced.error().message;
     co_await scope_.sleep(kAnchorSyncPeriod);
+    co_await sync_anchor();
   }
 }
 
@@ -259,7 +281,6 @@ net::Task<> Node::join(uint64_t epoch) {
   if (is_lone_copy) roster_.note_restore(catalog_.newest_id());
   co_await storage_.synced();
   phase_ = Phase::kJoining;
-  if (anchor_) scope_.spawn(keep_anchor_synced());
   // Not before now, because the disk might have been another cluster's.
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) catalog_.on_published(newest);
   scope_.every(kTickPeriod, [this] { tick(); });
@@ -267,7 +288,11 @@ net::Task<> Node::join(uint64_t epoch) {
 
   std::string doing = roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes";
   if (roster_.outdated()) doing += ", as its own is an old copy or has lost writes";
-  co_await catch_up(std::move(doing), Recovery::kPatience, options_.restarts_cautiously);
+  // An anchor that lacks this epoch after a power cut would vouch for nothing.
+  if (anchor_) co_await sync_anchor();
+  scope_.spawn(keep_anchor_synced());
+  co_await catch_up(std::move(doing), Recovery::kPatience, /*is_first=*/true);
+  is_vouched_for_ = true;
   if (roster_.copied() && !recovery_.has_met_sound_disk()) roster_.note_restore(catalog_.newest_id());
   roster_.trust();
   co_await storage_.synced();
@@ -290,12 +315,19 @@ net::Task<> Node::join(uint64_t epoch) {
   report_status();
 }
 
-net::Task<> Node::catch_up(std::string doing, Duration patience, bool is_cautious) {
+net::Task<> Node::catch_up(std::string doing, Duration patience, bool is_first) {
   set_state(doing);
   for (Instant quiet_until = scope_.now() + 2s;;) {
-    const Result<> caught_up = co_await recovery_.catch_up(patience, is_cautious);
+    const Result<> caught_up = co_await recovery_.catch_up(patience, is_first && is_cautious());
     if (caught_up) break;
-    if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
+    if (!is_vouched_for_ && roster_.trusted()) {
+      // A peer has been lost since the survey.
+      const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
+      heed_witnesses(replies);
+      set_state(is_vouched_for_ ? doing : unvouched_state());
+    } else if (scope_.now() > quiet_until) {
+      set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
+    }
     co_await scope_.sleep(kNodeRetryPause);
   }
 }
@@ -349,6 +381,7 @@ void Node::restart(Start start) {
   phase_ = Phase::kOpening;
   writer_.give_up(Instant::max());
   start.confirmed = confirmed_;
+  start.is_vouched_for |= is_vouched_for_;
   listener_.restart(std::move(start));
 }
 

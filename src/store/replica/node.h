@@ -4,7 +4,7 @@
 //             dropped unread. If the disk is behind its anchor, has lost writes or is a copy, the first write says
 //             so (disk_check.h).
 //   Survey    Before it vouches for anything, it asks its peers which cluster lists it and how far they saw its disk
-//             get.
+//             get. It waits here until something outside its volume vouches for the disk (vouching.h).
 //   Join      It takes a new epoch, and has peers sync that epoch before they say what they hold. These are its
 //             *witnesses*. With a sound disk it needs a majority, itself included. With a lost disk it needs enough
 //             sound peers that every majority contains one. Copies count as sound if every voter is a witness.
@@ -56,6 +56,8 @@ class Node {
     std::string cause;
     // The cluster that the disk has been found to belong to in this process, if any.
     uint64_t confirmed = 0;
+    // Something has vouched for the disk in this process.
+    bool is_vouched_for = false;
   };
 
   struct Listener {
@@ -66,6 +68,8 @@ class Node {
     virtual void on_status(std::shared_ptr<const ReplicaStatus> status) = 0;
     // What other nodes have named. Each stays until the status shows whether it is missing.
     virtual std::set<Named> all_named() = 0;
+    // What Replica::note_witnesses() was last given.
+    virtual std::optional<SnapshotId> witnesses_saw() = 0;
     virtual void on_looked_for(const Named& named) = 0;
     virtual std::set<SnapshotId> in_use() = 0;
   };
@@ -104,6 +108,10 @@ class Node {
   net::Task<std::optional<uint64_t>> survey();
   // Asks the seeds and the members.
   net::Task<std::vector<Result<pb::HelloReply>>> ask_peers();
+  // Whether the node must not take itself for a witness.
+  bool is_cautious() const { return options_.restarts_cautiously || (!is_vouched_for_ && roster_.trusted()); }
+  // Lets the query nodes vouch for the disk, given what the peers hold.
+  void heed_witnesses(const std::vector<Result<pb::HelloReply>>& replies);
   // Gives their replies, if they and this node allow it.
   net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   // Makes the receipts of all that a stopped store lacks fail for good.
@@ -114,12 +122,13 @@ class Node {
   net::Task<> stop_if_outvoted();
   // Of two salvaged stores that can reach each other, one stops even if no query node tells it of the other.
   net::Task<> stop_for_rivals();
+  net::Task<> sync_anchor();
   net::Task<> keep_anchor_synced();
   void start_sifting();
   // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.
   net::Task<> sift_old_tables();
   net::Task<> join(uint64_t epoch);
-  net::Task<> catch_up(std::string doing, Duration patience, bool is_cautious = false);
+  net::Task<> catch_up(std::string doing, Duration patience, bool is_first = false);
   net::Task<> close_earlier_epochs();
   net::Task<> look_for_named_snapshots();
   void restart(Start start);
@@ -133,6 +142,8 @@ class Node {
   std::map<std::string, uint64_t> epochs() const;
   void set_state(std::string state);
   std::string state() const;
+  std::string survey_state() const;
+  std::string unvouched_state() const;
   std::string anchor_warning() const;
   Result<> check_is_fit() const;
   bool is_empty() const;
@@ -147,7 +158,12 @@ class Node {
   Phase phase_ = Phase::kOpening;
   bool ended_ = false;
   bool lacks_journal_ = false;
+  bool is_in_memory_ = false;
   std::optional<AnchorFacts> anchor_;
+  bool has_anchor_in_memory_ = false;
+  bool is_vouched_for_ = false;
+  // Other nodes have named data that neither this node nor the peers that answer hold.
+  bool lacks_named_ = false;
   // This says why the anchor's last sync failed, if it did.
   std::string anchor_failure_;
   bool joined_with_snapshot_ = false;

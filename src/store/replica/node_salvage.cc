@@ -43,7 +43,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
   co_await storage_.synced();
-  restart({.cause = "an operator made this the only ingest node"});
+  restart({.cause = "an operator made this the only ingest node", .is_vouched_for = true});
   co_return pb::Nothing{};
 }
 

@@ -144,12 +144,34 @@ net::Task<Result<pb::ManifestNames>> Node::on_committed_ids(pb::Nothing&) {
   co_return names;
 }
 
+std::string Node::survey_state() const {
+  if (roster_.outdated())
+    return "waiting for ingest nodes with sound disks, as its own is an old copy or has lost writes";
+  if (roster_.cluster() == 0) {
+    return roster_.other_owner().empty()
+               ? "blank, and waiting for `kestrel init` or for its cluster's other nodes"
+               : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner());
+  }
+  if (options_.restarts_cautiously) return "waiting for enough other ingest nodes, as --cautious-restart asks";
+  return is_cautious() ? unvouched_state() : "waiting for a majority of ingest nodes";
+}
+
+std::string Node::unvouched_state() const {
+  return fmt::format(
+      "{}. If they cannot come, start it once with --trust-disk, which may lose confirmed data if its volume was "
+      "restored",
+      lacks_named_ ? "waiting for the other ingest nodes, as query nodes have seen later data than its disk holds"
+                   : "waiting for the other ingest nodes or most voting query nodes, as nothing else shows that its "
+                     "disk is current");
+}
+
 std::string Node::anchor_warning() const {
   if (phase_ == Phase::kOpening) return "";
-  if (!anchor_) return "there is no --anchor, so a restored data folder can lose data unnoticed";
   if (!anchor_failure_.empty()) return anchor_failure_;
-  return anchor_->shares_volume ? "the anchor is on the data's volume, so a restored volume can lose data unnoticed"
-                                : "";
+  if (options_.trusts_disk) return "--trust-disk is on, so a restored volume can lose data unnoticed; take it out";
+  if (anchor_ && anchor_->shares_volume)
+    return "the anchor may be on the data's disk, so after a reboot only other nodes can vouch for that";
+  return anchor_ || has_anchor_in_memory_ ? "" : "there is no anchor, as /dev/shm cannot be used; give --anchor";
 }
 
 void Node::set_state(std::string state) {

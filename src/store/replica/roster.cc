@@ -152,9 +152,9 @@ void Roster::trust() {
   save();
 }
 
-void Roster::note_anchor_synced() {
-  if (footing_.has_anchor()) return;
-  footing_.set_has_anchor(true);
+void Roster::note_anchor_synced(bool has_synced) {
+  if (footing_.has_anchor() == has_synced) return;
+  footing_.set_has_anchor(has_synced);
   save();
 }
 

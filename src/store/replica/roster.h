@@ -68,8 +68,12 @@ class Roster {
   void trust();
   // How far the anchor had seen this node get when the disk was opened.
   Progress anchored() const { return anchored_progress(opened_, cluster_, self_.id).value_or(Progress{}); }
-  // The anchor has synced a mark, so it will be missed if it is gone.
-  void note_anchor_synced();
+  // Whether an anchor vouched for the disk when it was opened. Ask before this start has written anything.
+  bool has_vouching_anchor() const {
+    return store::has_vouching_anchor(opened_, cluster_, self_.id, cutoff(self_.id).epoch, footing_);
+  }
+  // A named anchor that has synced a mark will be missed if it is gone. One that has failed to vouches for nothing.
+  void note_anchor_synced(bool has_synced);
 
   // The members for which on_fork has run, and the epochs that they began with their old disks.
   const std::map<MemberId, uint64_t>& forks() const { return forks_; }

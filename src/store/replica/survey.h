@@ -19,7 +19,7 @@ struct Verdict {
   pb::Roster roster;
 };
 
-// `is_cautious` is ReplicaOptions::restarts_cautiously.
+// A cautious node does not take its own disk's word, and so must hear a peer from every majority.
 Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies, bool is_cautious = false);
 
 // A disk is a majority by itself if it is from a cluster of one, and so it must not be believed merely because the

@@ -55,6 +55,23 @@ class AnchorStory : public StoreStory {
 
 TEST_F(AnchorStory, ARestoredVolumeWaitsForThePeerThatKnowsBetter) { expect_b_to_wait_for_a(roll_b_back()); }
 
+// B has served without its anchor, as on another machine, and comes back to it with a volume from that time.
+TEST_F(AnchorStory, AnAnchorThatHasMissedAStartVouchesForNothing) {
+  machine(kB).cut_power();
+  const std::optional<FaultyDisk::Anchor> left_behind = std::exchange(anchor(kB), FaultyDisk::Anchor{});
+  start({kB});
+  const Receipt receipt = roll_b_back();
+  anchor(kB) = left_behind;
+  expect_b_to_wait_for_a(receipt);
+}
+
+TEST_F(AnchorStory, NorDoesOneThatWasRestoredWithTheDiskThatItShares) {
+  const Receipt receipt = roll_b_back();
+  anchor(kB) = anchor_before_;
+  anchor(kB)->shares_volume = true;
+  expect_b_to_wait_for_a(receipt);
+}
+
 TEST_F(AnchorStory, OneWriteIsEnoughIfOnlyTheProcessDied) {
   machine(kC).cut_power();
   wait(2s);
@@ -205,12 +222,12 @@ TEST_F(AnchorStory, TheOnlyNodeWaitsForAnOperatorEachTimeThatItIsRestored) {
   append(kA);
 }
 
-TEST_F(AnchorStory, ANodeWithNoAnchorSaysSo) {
+TEST_F(AnchorStory, ANodeWhoseAnchorSharesItsDiskSaysSo) {
   EXPECT_EQ(status(kA)->anchor_warning, "");
   machine(kA).kill();
-  anchor(kA).reset();
+  anchor(kA)->shares_volume = true;
   start({kA});
-  EXPECT_THAT(status(kA)->anchor_warning, HasSubstr("no --anchor"));
+  EXPECT_THAT(status(kA)->anchor_warning, HasSubstr("on the data's disk"));
   append(kA);
 }
 

@@ -4,7 +4,10 @@ namespace kestrel::simulation {
 
 void FaultyDisk::attach(Machine& machine) {
   machine_ = &machine;
-  if (std::exchange(power_cuts_, machine.power_cuts()) != power_cuts_ && anchor_) anchor_->written = anchor_->synced;
+  if (std::exchange(power_cuts_, machine.power_cuts()) != power_cuts_) {
+    if (anchor_) anchor_->written = anchor_->synced;
+    mark_in_memory_.reset();
+  }
   if (!before_recent_writes_.empty()) contents_ = before_recent_writes_.front().second;
   before_recent_writes_.clear();
   if (const auto changes = std::exchange(unfinished_, {})) log_->break_off(*changes);
@@ -36,7 +39,8 @@ void FaultyDisk::open(bool afresh, Done<Opened> done) {
     Opened opened{
         .lost_writes = contents_.lost_writes, .place = contents_.place, .placed_unix_ms = contents_.placed_unix_ms};
     opened.device = contents_.device;
-    if (anchor_) opened.anchor = {.mark = anchor_->written, .has_moved = anchor_->has_moved};
+    if (anchor_) opened.anchor = {anchor_->written, anchor_->has_moved, anchor_->shares_volume};
+    opened.anchor_in_memory = {.mark = anchor_ || has_default_anchor_ ? mark_in_memory_ : contents_.mark};
     for (const auto& [name, bytes] : contents_.files) opened.files.push_back({name, bytes->size()});
     return opened;
   });
@@ -54,7 +58,8 @@ void FaultyDisk::write(std::vector<Change> changes, std::optional<AnchorMark> ma
       log_->break_off(changes);
     }
     if (fails) return error(Code::kUnavailable, "{}", full_ ? "no space left" : "the sync failed");
-    if (anchor_ && mark) *anchor_ = {.written = mark, .synced = anchor_->synced};
+    if (mark) mark_in_memory_ = contents_.mark = mark;
+    if (anchor_ && mark) *anchor_ = {.written = mark, .synced = anchor_->synced, .shares_volume = anchor_->shares_volume};
     return {};
   });
 }

@@ -26,6 +26,8 @@ class FaultyDisk final : public store::Disk {
     int64_t placed_unix_ms = 0;
     // A volume that is made from a snapshot has another.
     uint64_t device = 1;
+    // At first the contents stand for a whole machine, whose anchor vouches for them and goes back with them.
+    std::optional<AnchorMark> mark;
   };
 
   // It lies on another volume, so replacing the contents leaves it alone.
@@ -34,6 +36,7 @@ class FaultyDisk final : public store::Disk {
     // All that a power cut is sure to leave.
     std::optional<AnchorMark> synced;
     bool has_moved = false;
+    bool shares_volume = false;
   };
 
   explicit FaultyDisk(World& world) : world_(world) {}
@@ -41,8 +44,10 @@ class FaultyDisk final : public store::Disk {
   // Call it whenever a program starts to use the disk.
   void attach(Machine& machine);
   Contents& contents() { return contents_; }
-  // Empty, as at first, for a node with no anchor. Change it only while the program is down.
+  // Empty, as at first, for a node with no anchor outside the contents. Change it only while the program is down.
   std::optional<Anchor>& anchor() { return anchor_; }
+  // From now on the node has only what a plain `kestrel node` has: an anchor in memory, which a power cut erases.
+  void use_default_anchor() { has_default_anchor_ = true; }
 
   void fail_next_write() { fails_next_write_ = true; }
   void set_full(bool full) { full_ = full; }
@@ -84,6 +89,8 @@ class FaultyDisk final : public store::Disk {
   Machine* machine_ = nullptr;
   Contents contents_;
   std::optional<Anchor> anchor_;
+  bool has_default_anchor_ = false;
+  std::optional<AnchorMark> mark_in_memory_;
   uint64_t power_cuts_ = 0;
   Instant anchor_queue_end_;
   Instant table_queue_end_;
