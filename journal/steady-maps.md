@@ -24,7 +24,7 @@ A node that has that file to itself now [takes a write lease on it](one-budget.m
 
 - The kernel takes a lease away after 45 s. A process that was paused for that long finds that as soon as it wakes, and ends.
   At first it compared the file's size and time. But `touch` sets the time without waiting for the lease, so it ended every node that shared the file.
-- A disk that returns other bytes for a page that the kernel had evicted is not noticed until the next start. Only private memory would cover that.
+- A disk that returns other bytes for a page that the kernel had evicted is [noticed within a minute](bugs/vault-damaged-map-page-is-used.md). Only private memory would cover that minute.
 - A node goes on with its copy, and does not mend the file until it restarts. Nodes that fetch from it check what they get.
 
 **Traps.** A draft's lock was a descriptor for writing, which denied the lease to whoever checked the draft; it is now a shared lock on one for reading. `MADV_DONTNEED`, which

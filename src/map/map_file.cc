@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "map/file_lease.h"
+#include "map/page_watch.h"
 
 namespace kestrel::map {
 namespace {
@@ -101,11 +102,14 @@ std::string bytes_before_checksum(const Header& header) {
       bytes_of<Section>(header.sections));
 }
 
-// A hash of the hashes of chunks, so that all cores can help.
-uint64_t checksum_of(std::string_view bytes) {
+// A hash of the hashes of chunks, so that all cores can help. `also` gets each chunk while it is in the cache.
+uint64_t checksum_of(std::string_view bytes, const std::function<void(std::string_view)>& also = {}) {
   std::vector<uint64_t> hashes((bytes.size() + kChunkBytes - 1) / kChunkBytes);
-  tbb::parallel_for(size_t{0}, hashes.size(),
-                    [&](size_t chunk) { hashes[chunk] = hash64(bytes.substr(chunk * kChunkBytes, kChunkBytes)); });
+  tbb::parallel_for(size_t{0}, hashes.size(), [&](size_t index) {
+    const std::string_view chunk = bytes.substr(index * kChunkBytes, kChunkBytes);
+    hashes[index] = hash64(chunk);
+    if (also) also(chunk);
+  });
   return hash64(bytes_of<uint64_t>(hashes));
 }
 
@@ -169,6 +173,7 @@ class MappedBytes {
     bytes_ = {static_cast<const char*>(start), size};
   }
   ~MappedBytes() {
+    watch_.reset();
     lease_.reset();
     ::munmap(const_cast<char*>(bytes_.data()), bytes_.size());
   }
@@ -180,11 +185,13 @@ class MappedBytes {
     const auto copy = [start = bytes_.data(), bytes = bytes_] { map_copy_at(start, bytes); };
     if (!lease_.emplace(in_.descriptor, copy).was_granted()) copy();
   }
+  PageWatch& make_watch(const std::filesystem::path& file) { return watch_.emplace(bytes_, file.string()); }
 
  private:
   const OpenFile in_;
   std::string_view bytes_;
   std::optional<FileLease> lease_;
+  std::optional<PageWatch> watch_;
 };
 
 Header checked_header(std::string_view bytes, const std::string& name) {
@@ -213,20 +220,25 @@ Header checked_header(std::string_view bytes, const std::string& name) {
 }
 
 // Whether a section lies in the file, has its checksum, and follows `start` after a gap of zeros.
-bool is_sound(std::string_view bytes, uint64_t start, const Section& section) {
+bool is_sound(std::string_view bytes, uint64_t start, const Section& section, const PageWatch& watch) {
+  const auto note = [&](std::string_view chunk) {
+    const size_t offset = chunk.data() - bytes.data();
+    watch.note(offset, chunk.size(), bytes.substr(offset));
+  };
   return start <= section.offset && section.offset <= bytes.size() && section.size <= bytes.size() - section.offset &&
          bytes.substr(start, section.offset - start).find_first_not_of('\0') == std::string_view::npos &&
-         checksum_of(bytes.substr(section.offset, section.size)) == section.checksum;
+         checksum_of(bytes.substr(section.offset, section.size), note) == section.checksum;
 }
 
-void check_map_bytes(std::string_view bytes, const std::filesystem::path& file) {
+void check_map_bytes(std::string_view bytes, const std::filesystem::path& file, const PageWatch& watch) {
   const Header header = checked_header(bytes, file.string());
   uint64_t end = header.size();
+  watch.note(0, end, bytes);
   const Map::Arrays names;
   for_each_section(names, [&](size_t index, const char* name, const auto&) {
     if (index >= header.section_count()) return;
     const Section& section = header.sections[index];
-    if (!is_sound(bytes, end, section)) {
+    if (!is_sound(bytes, end, section, watch)) {
       refuse("the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
              name);
     }
@@ -262,7 +274,9 @@ MapFile read_map_file(const std::filesystem::path& file) {
   // A file that is no map is refused before it can be copied.
   checked_header(mapped->bytes(), file.string());
   mapped->keep_steady();
-  check_map_bytes(mapped->bytes(), file);
+  PageWatch& watch = mapped->make_watch(file);
+  check_map_bytes(mapped->bytes(), file, watch);
+  watch.start();
   return view_map_file(mapped, mapped->bytes(), file);
 }
 

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <fstream>
@@ -145,6 +146,22 @@ TEST_F(MapFile, ThatIsOverwrittenOrCutChangesNoByteOfAnOpenMap) {
     }
     for (const Map& map : maps) EXPECT_TRUE(map.file_bytes() == truth) << "seed " << seed;
   }
+}
+
+// With no lease the map is a copy, so the test can do to it what a bad disk does to a page that was evicted.
+TEST_F(MapFile, WhoseBytesChangeInMemoryEndsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto damage = [&](double share) {
+    const std::fstream writer{folder_ / "good.map"};
+    const Map map = Map::open(folder_ / "good.map");
+    std::filesystem::remove_all(folder_.path());
+    const std::span bytes{const_cast<char*>(map.file_bytes().data()), map.file_bytes().size()};
+    mprotect(bytes.data(), bytes.size(), PROT_READ | PROT_WRITE);
+    bytes[static_cast<size_t>(share * static_cast<double>(bytes.size() - 1))] ^= 1;
+    std::this_thread::sleep_for(std::chrono::minutes{2});
+  };
+  for (const double share : {0.0, 0.5, 1.0})
+    EXPECT_EXIT(damage(share), testing::ExitedWithCode(EXIT_FAILURE), "damaged bytes") << share;
 }
 
 // A lease does not keep a file's time from being set, as `touch` and tools that copy attributes do.

@@ -72,6 +72,21 @@ class PagedFileTest : public testing::Test {
   std::atomic<bool> source_lies_{false};
 };
 
+// Writing through the mapping stands for a disk that gives other bytes after an eviction.
+TEST_F(PagedFileTest, APageThatChangesEndsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto damage = [&] {
+    PagedFile file = open(store());
+    ask_and_wait(file, 3);
+    std::filesystem::remove_all(folder_.path());
+    char* const page = const_cast<char*>(file.bytes().data()) + 3 * kPageBytes;
+    mprotect(page, kPageBytes, PROT_READ | PROT_WRITE);
+    page[kPageBytes - 1] ^= 2;
+    std::this_thread::sleep_for(2min);
+  };
+  EXPECT_EXIT(damage(), testing::ExitedWithCode(EXIT_FAILURE), "damaged bytes");
+}
+
 TEST_F(PagedFileTest, FetchesAndStoresOnlyThePagesThatAreTouched) {
   const PagedFile file = open(store());
   EXPECT_EQ(file.bytes()[7 * kPageBytes + 5], truth_[7 * kPageBytes + 5]);

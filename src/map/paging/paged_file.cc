@@ -46,12 +46,14 @@ PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> h
       start_(reserve(size)),
       pages_(hashes_.size()),
       stores_{.nameless = std::make_shared<PageStore>(store->path(), PageStore::kNameless)},
-      watch_(bytes(), on_touch, this) {
+      watch_(bytes(), on_touch, this),
+      damage_watch_(bytes(), store->path().string()) {
   // Nodes that load a region at the same time then get most of it from each other.
   background_.next_page =
       std::random_device{}() % (pages_.size() + 1) * page_bytes_ / kRunBytes * kRunBytes / page_bytes_;
   for (Lane* lane : {&urgent_, &background_}) sem_init(&lane->news, 0, 0);
   move_to(std::move(store));
+  damage_watch_.start(page_bytes_, [this](size_t offset, const auto& look) { while_open(offset / page_bytes_, look); });
   for (Lane* lane : {&urgent_, &background_}) {
     for (int i = 0; i < kWorkersInLane; ++i) {
       workers_.emplace_back([this, lane](const std::stop_token& stop) { work(stop, *lane); });
@@ -251,6 +253,16 @@ void PagedFile::close(uint32_t page) {
   if (pages_[page].is_present.exchange(false)) map_unreadable(start_.get() + extent.offset, extent.size);
 }
 
+void PagedFile::while_open(uint32_t page, const std::function<void()>& look) {
+  if (!has(page) || pages_[page].is_busy.exchange(true)) return;
+  const bool is_open = has(page);
+  if (is_open) look();
+  pages_[page].is_busy = false;
+  if (is_open) return;
+  // Workers have passed over it while it was busy.
+  for (Lane* lane : {&urgent_, &background_}) sem_post(&lane->news);
+}
+
 // What a disk has failed to write is right only until the kernel drops it from its cache.
 void PagedFile::check_writes() {
   if (!has_written_.exchange(false)) return;
@@ -371,6 +383,7 @@ bool PagedFile::is_sound(Run run, std::string_view content) const {
   for (uint32_t page = run.first; page < run.end; ++page) {
     if (hash64(content.substr((page - run.first) * page_bytes_, page_bytes_)) != hashes_[page]) return false;
   }
+  damage_watch_.note(extent_of(run).offset, content.size(), content);
   return true;
 }
 

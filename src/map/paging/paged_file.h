@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "map/page_watch.h"
 #include "map/paging/page_faults.h"
 #include "map/paging/page_store.h"
 
@@ -142,6 +143,7 @@ class PagedFile {
   void give_up_lease(const PageStore* leased);
   void close(uint32_t page);
   void check_writes();
+  void while_open(uint32_t page, const std::function<void()>& look);
   Extent extent_of(Run run) const;
   bool is_sound(Run run, std::string_view content) const;
 
@@ -165,6 +167,7 @@ class PagedFile {
   std::string problem_;
 
   PageFaults watch_;
+  PageWatch damage_watch_;
   std::vector<std::jthread> workers_;
   // Its thread moves pages, so it ends first.
   std::unique_ptr<FileLease> lease_;
