@@ -47,7 +47,8 @@ struct IngestRole::Parts {
         anchor_in_memory(try_anchor_in_memory(options)),
         replica_thread("replica", options.credentials),
         pipeline_thread("pipeline", options.credentials),
-        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get(), anchor_in_memory.get())),
+        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get(),
+                                    anchor_in_memory.get())),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
         pipeline(

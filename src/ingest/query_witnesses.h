@@ -16,8 +16,9 @@ class QueryWitnesses {
  public:
   explicit QueryWitnesses(const std::string& self_url);
 
-  // Empty until most voting query nodes of the `newest` manifest have been heard, each from the process or the folder that it had as a voter. If there
-  // are no voters, as after all were stopped, one node that remembers the cluster is enough.
+  // Empty until most voting query nodes of the `newest` manifest have been heard, each from the process or the folder
+  // that it had as a voter. If there are no voters, as after all were stopped, one node that remembers the cluster is
+  // enough.
   //
   // A query node on this host may lie on the restored volume. If the majority needs one, this gives the newest snapshot
   // that any node elsewhere has seen, which must be recent. Otherwise it gives the highest id.

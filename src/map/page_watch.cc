@@ -70,8 +70,8 @@ void PageWatch::look(int page_map, size_t offset, size_t length) const {
   for (const uint64_t entry : entries) {
     const uint32_t noted = hashes_[offset / page_bytes()].load(std::memory_order_relaxed);
     if ((entry & kPresent) != 0 && noted != 0 && noted != hash_of_page(bytes_.substr(offset))) {
-      fmt::print(stderr, "kestrel: the disk has given damaged bytes for the map {} at {}; start the node again\n", name_,
-                 offset);
+      fmt::print(stderr, "kestrel: the disk has given damaged bytes for the map {} at {}; start the node again\n",
+                 name_, offset);
       std::_Exit(EXIT_FAILURE);
     }
     offset += page_bytes();

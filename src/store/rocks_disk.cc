@@ -332,7 +332,8 @@ class RocksDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor, AnchorFile* anchor_in_memory) {
+std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor,
+                                      AnchorFile* anchor_in_memory) {
   return std::make_unique<RocksDisk>(loop, folder, anchor, anchor_in_memory);
 }
 

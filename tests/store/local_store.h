@@ -21,7 +21,8 @@ class LocalNode {
             const Budgets& budgets)
       : server_({.listen = listen}),
         disk_(make_rocks_disk(thread_.loop(), folder)),
-        replica_(thread_.loop(), router_, *disk_, {.url = server_.url(), .seeds = seeds, .budgets = budgets, .trusts_disk = true}) {
+        replica_(thread_.loop(), router_, *disk_,
+                 {.url = server_.url(), .seeds = seeds, .budgets = budgets, .trusts_disk = true}) {
     server_.start(router_);
   }
   ~LocalNode() {

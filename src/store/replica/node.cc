@@ -98,7 +98,8 @@ net::Task<Result<pb::Nothing>> Node::on_init(pb::InitRequest& request) {
   roster.set_cluster(request.cluster());
   roster.set_trusted(true);
   Membership{.version = {.step = 1}, .voters = *members}.save(*roster.mutable_membership());
-  restart({.afresh = true, .roster = std::move(roster), .cause = "a new cluster is being made", .is_vouched_for = true});
+  restart(
+      {.afresh = true, .roster = std::move(roster), .cause = "a new cluster is being made", .is_vouched_for = true});
   co_return pb::Nothing{};
 }
 

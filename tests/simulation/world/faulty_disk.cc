@@ -59,7 +59,8 @@ void FaultyDisk::write(std::vector<Change> changes, std::optional<AnchorMark> ma
     }
     if (fails) return error(Code::kUnavailable, "{}", full_ ? "no space left" : "the sync failed");
     if (mark) mark_in_memory_ = contents_.mark = mark;
-    if (anchor_ && mark) *anchor_ = {.written = mark, .synced = anchor_->synced, .shares_volume = anchor_->shares_volume};
+    if (anchor_ && mark)
+      *anchor_ = {.written = mark, .synced = anchor_->synced, .shares_volume = anchor_->shares_volume};
     return {};
   });
 }
