@@ -24,6 +24,8 @@ using simulation::Machine;
 // What protects the store when a volume goes back.
 enum class Guard {
   kAnchor,
+  // There is no --anchor, so after a power cut only the peers or the query node can vouch for a disk.
+  kDefault,
   // The whole machine goes back, and only the query node can tell.
   kWitness,
   // The whole machine goes back, but never two of them.
@@ -106,6 +108,7 @@ class LedgerRun {
     for (size_t node = 0; node < size(); ++node) {
       machine(node).kill();
       if (guard == Guard::kAnchor) cluster_.disks[node].anchor().emplace();
+      if (guard == Guard::kDefault) cluster_.disks[node].use_default_anchor();
       machine(node).start();
     }
     // The feature level rises only once a query node has been seen for a while.
@@ -126,6 +129,7 @@ class LedgerRun {
       heal();
       check_ledger();
       follow_runbook();
+      if (guard_ == Guard::kDefault) go_on_after_a_power_cut();
       check_ledger();
     }
     if (does_all_) end_with_a_backup();
@@ -142,6 +146,8 @@ class LedgerRun {
     std::vector<std::string> voters;
   };
 
+  // The query node knows nothing of the batches since its last snapshot, or of what was confirmed while it was down.
+  bool may_fork() const { return guard_ == Guard::kWitness || guard_ == Guard::kDefault; }
   size_t size() const { return cluster_.ingest.size(); }
   Machine& machine(size_t node) { return *cluster_.ingest[node]; }
   size_t any_node() { return random_.below(size()); }
@@ -278,7 +284,7 @@ class LedgerRun {
 
   // A backup is judged only where no part of the store can have lost anything unnoticed.
   bool back_up_through(size_t node, bool has_just_checked = false) {
-    if (!has_just_checked && (guard_ == Guard::kWitness || has_rivals_ || !given_up_.empty())) return false;
+    if (!has_just_checked && (may_fork() || has_rivals_ || !given_up_.empty())) return false;
     Result<SavedBackup> saved = save_backup(cluster_, machine(node));
     if (!saved) return false;
     LedgerBackup& backup = backups_.emplace_back(std::move(*saved));
@@ -451,8 +457,31 @@ class LedgerRun {
     for (size_t step = 0; step <= size() / 2; ++step) machine(other(step)).start();
     note("restore");
     wait(world_.between(2s, 20s));
+    if (guard_ == Guard::kDefault) check_vouching(restored);
     do_other_work();
     if (is_harsh_) go_on_after_restore(restored);
+  }
+
+  // A node that lacks what the query node has seen must wait, and so leave no fork that the store would stop for.
+  void check_vouching(size_t restored) {
+    witness_.start();
+    wait(5s);
+    if (!has_salvaged_ && !has_gone_on_from_restore_) EXPECT_FALSE(is_stopped(restored)) << "an old disk has voted";
+    const bool counts = SimulatedCluster::store_status(machine(restored))->counts;
+    has_gone_on_from_restore_ |= counts;
+    note(counts ? "restored node goes on" : "restored node waits");
+  }
+
+  void go_on_after_a_power_cut() {
+    for (Machine* node : cluster_.ingest) node->cut_power();
+    witness_.cut_power();
+    const size_t first = any_node();
+    for (size_t step = 0; step <= size() / 2; ++step) machine((first + step) % size()).start();
+    witness_.start();
+    wait(15s);
+    EXPECT_TRUE(close_through(first)) << "a majority does not go on after a power cut";
+    note("power cut");
+    heal();
   }
 
   // The orders then lie in several logs, and on different majorities.
@@ -572,7 +601,7 @@ class LedgerRun {
     ASSERT_TRUE(served.ParseFromString(has_rivals_
                                            ? SimulatedCluster::store_status(machine(node))->newest_on_disk->payload
                                            : payloads_.at(SimulatedCluster::switched_to(witness_))));
-    const bool is_sure_of_all = guard_ != Guard::kWitness && !has_rivals_;
+    const bool is_sure_of_all = !may_fork() && !has_rivals_;
     const std::set<uint32_t> imports = imports_in(served, blobs_on_disks(cluster_));
     for (Entry& entry : ledger_) {
       const bool is_served = entry.kind == Kind::kBatch ? is_kept(node, entry.name) : has_entry(served, imports, entry);
@@ -642,6 +671,7 @@ class LedgerRun {
   int orders_ = 0;
   bool has_rivals_ = false;
   bool has_salvaged_ = false;
+  bool has_gone_on_from_restore_ = false;
   std::set<std::string> manifests_;
   std::map<SnapshotId, std::string> payloads_;
   std::map<std::string, size_t> counts_;
@@ -674,9 +704,11 @@ void run_ledger(Guard guard, Faults faults = Faults::kUsual, Work work = Work::k
 TEST(Ledger, AgreesWhenVolumesAreRestored) { run_ledger(Guard::kAnchor); }
 TEST(Ledger, AgreesInAllThatWasWitnessedWhenMachinesAreRestored) { run_ledger(Guard::kWitness); }
 TEST(Ledger, AgreesWhenMachinesAreRestoredAndRestartCautiously) { run_ledger(Guard::kCautiousRestart); }
+TEST(Ledger, AgreesWithDefaultAnchors) { run_ledger(Guard::kDefault); }
 TEST(Ledger, AgreesUnderHarshFaultsWithAnchors) { run_ledger(Guard::kAnchor, Faults::kHarsh); }
 TEST(Ledger, AgreesUnderHarshFaultsWithOnlyAQueryNode) { run_ledger(Guard::kWitness, Faults::kHarsh); }
 TEST(WideLedger, AgreesWhenVolumesAreRestored) { run_ledger(Guard::kAnchor, Faults::kUsual, Work::kAll); }
+TEST(WideLedger, AgreesWithDefaultAnchors) { run_ledger(Guard::kDefault, Faults::kUsual, Work::kAll); }
 TEST(WideLedger, AgreesInAllThatWasWitnessed) { run_ledger(Guard::kWitness, Faults::kUsual, Work::kAll); }
 
 }  // namespace
