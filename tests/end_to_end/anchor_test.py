@@ -123,7 +123,9 @@ class Anchors(Nodes):
         for role in ("ingest", "query"):
             for anchor, words in faults.items():
                 place = ["--data", self.folder / "n", "--anchor", self.folder / anchor, "--listen", "127.0.0.1:0"]
-                refused = run("node", "--role", role, "--name", "n", "--map", self.map, "--ingest", self.url("i0"), *place)
+                refused = run(
+                    "node", "--role", role, "--name", "n", "--map", self.map, "--ingest", self.url("i0"), *place
+                )
                 self.assertNotEqual(refused.returncode, 0)
                 self.assertIn(words, refused.stderr)
 
