@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
 
 namespace kestrel::snapshot {
@@ -62,7 +63,10 @@ std::unordered_map<uint64_t, int64_t> ends_by_blob(const pb::OverrideTable& tabl
 IdVector<RegionId, int64_t> overdue_unix_ms(const Snapshot& snapshot) {
   const pb::OverrideTable& table = snapshot.manifest.overrides();
   const std::unordered_map<uint64_t, int64_t> ends = ends_by_blob(table);
-  IdVector<RegionId, int64_t> next(snapshot.freshness.size(), INT64_MAX);
+  // Any order that has yet to be read may be a closure, and anywhere.
+  const int64_t behind_since_ms = table.behind_since_stamp_ms() + snapshot.manifest.timeline().lead_ms();
+  const int64_t unread_ms = table.behind_since_stamp_ms() != 0 ? behind_since_ms + to_ms(kClosureGrace) : INT64_MAX;
+  IdVector<RegionId, int64_t> next(snapshot.freshness.size(), unread_ms);
   for (const RegionId region : next.ids()) {
     for (const uint64_t blob : snapshot.seal(region).overrides()) {
       if (ends.contains(blob)) next[region] = std::min(next[region], ends.at(blob) + to_ms(kGrace));
@@ -85,6 +89,20 @@ IdVector<RegionId, Instant> find_overdue(const Snapshot& snapshot) {
     overdue.add(due.value_or(Instant::max()));
   }
   return overdue;
+}
+
+void note_unread_orders(std::optional<Stamp> complete, const pb::Manifest& before, Duration period,
+                        pb::Manifest& manifest) {
+  if (level_of(manifest) < 4 || !before.has_timeline()) return;
+  int64_t since_ms = before.overrides().behind_since_stamp_ms();
+  if (complete) {
+    since_ms = to_ms(*complete);
+  } else if (since_ms == 0) {
+    // The last round read them all. A leader that rests keeps looking, and any order ends its rest.
+    const int64_t read_ms = before.timeline().noted_stamp_ms();
+    since_ms = std::clamp(manifest.timeline().noted_stamp_ms() - to_ms(period), read_ms, read_ms + before.rest_ms());
+  }
+  manifest.mutable_overrides()->set_behind_since_stamp_ms(since_ms);
 }
 
 void note_missed_closures(const Snapshot& newest, const std::deque<SnapshotPtr>& earlier) {

@@ -8,6 +8,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides/lifetimes.h"
+#include "snapshot/overrides/overdue.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/overrides/void_names.h"
@@ -258,13 +259,24 @@ pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandat
 
 net::Task<Result<>> Publisher::enter_orders(const Basis& basis, Calendar::Bounds calendar, pb::Manifest& manifest) {
   pb::OverrideTable& overrides = *manifest.mutable_overrides();
+  const Stamp began = stamp_from_ms(manifest.timeline().noted_stamp_ms());
+  const Instant began_at = scope_.now();
   const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
   if (blobs_lost_) co_await drop_lost_void_names(store_, overrides);
   if (blobs_lost_) co_await cut_lost_blobs_from_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
-  time_overrides(manifest, basis.committed().timeline(), calendar, stamp_from_ms(manifest.timeline().noted_stamp_ms()));
+  overrides.clear_behind_since_stamp_ms();
+  // The leader may have read all that its own copy of the logs has, and that copy lag.
+  if (read->complete_as_of < scope_.now() - timers::kSnapshotPeriod) {
+    std::optional<Stamp> complete;
+    if (read->complete_as_of)
+      complete = began - std::chrono::ceil<ClusterClock::duration>(began_at - *read->complete_as_of);
+    note_unread_orders(complete, basis.committed(), period_, manifest);
+    pace_.note_trouble("orders are waiting", scope_.now());
+  }
+  time_overrides(manifest, basis.committed().timeline(), calendar, began);
   const uint64_t settled = refused_versions_.settled(overrides.refused_through(), *read, scope_.now());
   if (may_have_forked_()) {
     const Result<> kept = co_await keep_void_names(store_, overrides, settled);
