@@ -25,13 +25,21 @@ Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
     driver.newest_ms = fix.unix_ms();
     driver.point = fix;
     clear_hinted_fields(driver.point);
+    if (fix.profile().empty() && profile_ != name_of(Profile::kCar)) driver.point.set_profile(profile_);
     moved.emplace_back(&driver, &fix);
   }
   for (size_t first = 0; first < moved.size(); first += kMostQuickPlacings) {
     const auto part = std::span{moved}.subspan(first, std::min<size_t>(kMostQuickPlacings, moved.size() - first));
     v1::PlaceRequest request;
     request.set_profile(profile_);
-    for (const auto& [driver, fix] : part) (*request.add_points() = *fix).set_previous_hint(driver->hint);
+    for (const auto& [driver, fix] : part) {
+      v1::Point& point = *request.add_points() = *fix;
+      point.set_previous_hint(driver->hint);
+      // These are for the calls that the point goes into, and Place refuses them.
+      point.clear_profile();
+      point.clear_via();
+      point.clear_dwell_ms();
+    }
     const Result<v1::PlaceResponse> placed = client_.place(std::move(request));
     if (!placed) return error_of(placed);
     for (size_t i = 0; i < std::min<size_t>(part.size(), placed->placements_size()); ++i) {

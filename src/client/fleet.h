@@ -18,7 +18,7 @@ class Fleet {
   // Places each driver's newest fix, which needs its `unix_ms`. One that comes after a newer one is ignored. It waits
   // for the replies. If a call fails, the drivers still have their new fixes, which are placed as lone points.
   Result<> update(const std::map<std::string, v1::Point>& fixes);
-  // The driver's newest fix with its hint, as a point of any call.
+  // The driver's newest fix with its hint, as a point of any call. It names any profile but the car's.
   std::optional<v1::Point> point_of(const std::string& driver) const;
   void forget(const std::string& driver) { drivers_.erase(driver); }
 

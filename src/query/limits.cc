@@ -37,9 +37,11 @@ Result<> check_metric(const auto& request) {
   return metric_of(request).and_then([&](const MetricId&) { return check_time(request); });
 }
 
-// Some fields are only for a matrix's source, or for a point of its `via`.
-Result<> check_is_plain(std::string_view field, const v1::Point& point, bool may_dwell = false) {
-  if (!point.profile().empty() || !point.via().empty()) {
+// Some fields are only for a matrix's source, or for a point of its `via`. Any point may repeat the call's `profile`,
+// as those of a Fleet do.
+Result<> check_is_plain(std::string_view field, const v1::Point& point, std::string_view profile,
+                        bool may_dwell = false) {
+  if ((!point.profile().empty() && point.profile() != profile) || !point.via().empty()) {
     return error(Code::kInvalidArgument, "{}: only a source of a matrix may have {}", field,
                  point.via().empty() ? "a profile of its own" : "a via");
   }
@@ -49,9 +51,10 @@ Result<> check_is_plain(std::string_view field, const v1::Point& point, bool may
              : error(Code::kInvalidArgument, "{}: only a point of a via, a Route or Navigate may have dwellMs", field);
 }
 
-Result<> check_are_plain(std::string_view field, const Points& points, bool may_dwell = false) {
+Result<> check_are_plain(std::string_view field, const Points& points, std::string_view profile,
+                         bool may_dwell = false) {
   for (const v1::Point& point : points) {
-    if (Result<> plain = check_is_plain(field, point, may_dwell); !plain) return plain;
+    if (Result<> plain = check_is_plain(field, point, profile, may_dwell); !plain) return plain;
   }
   return {};
 }
@@ -68,7 +71,7 @@ Result<> check_sources(const Points& sources) {
     if (source.via_size() > kMaxViaOfSource)
       return error(Code::kInvalidArgument, "sources[{}].via: has {} points, and may have {}", i, source.via_size(),
                    kMaxViaOfSource);
-    if (const Result<> plain = check_are_plain("via", source.via(), true); !plain)
+    if (const Result<> plain = check_are_plain("via", source.via(), "", true); !plain)
       return error(Code::kInvalidArgument, "sources[{}].{}", i, plain.error().message);
     all_via += source.via_size();
   }
@@ -76,8 +79,9 @@ Result<> check_sources(const Points& sources) {
   return error(Code::kInvalidArgument, "a matrix with {} points in via exceeds {}; split it", all_via, kMaxViaOfMatrix);
 }
 
-Result<> check_point(std::string_view field, bool given, const v1::Point& point, bool may_dwell = false) {
-  if (given && client::is_sound(point)) return check_is_plain(field, point, may_dwell);
+Result<> check_point(std::string_view field, bool given, const v1::Point& point, std::string_view profile,
+                     bool may_dwell = false) {
+  if (given && client::is_sound(point)) return check_is_plain(field, point, profile, may_dwell);
   return error(Code::kInvalidArgument, "{}: {}", field, given ? problem_with(point) : "is missing");
 }
 
@@ -135,13 +139,13 @@ Result<> check_request(const v1::MatrixRequest& request) {
   if (Result<> sound = check_side("sources", request.sources()); !sound) return sound;
   if (Result<> sound = check_side("targets", request.targets()); !sound) return sound;
   if (Result<> sound = check_sources(request.sources()); !sound) return sound;
-  if (Result<> sound = check_are_plain("targets", request.targets()); !sound) return sound;
+  if (Result<> sound = check_are_plain("targets", request.targets(), request.profile()); !sound) return sound;
   return check_metric(request);
 }
 
 Result<> check_request(const v1::PlaceRequest& request) {
   if (Result<> sound = check_side("points", request.points()); !sound) return sound;
-  if (Result<> sound = check_are_plain("points", request.points()); !sound) return sound;
+  if (Result<> sound = check_are_plain("points", request.points(), request.profile()); !sound) return sound;
   return parse_profile(request.profile()).map([](Profile) {});
 }
 
@@ -151,7 +155,7 @@ Result<> check_request(const v1::RouteRequest& request) {
     return error(Code::kInvalidArgument, "alternatives: are only for a route of two points");
   const int most = request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints;
   if (Result<> counted = check_count("points", points, 2, most); !counted) return counted;
-  if (Result<> sound = check_are_plain("points", points, true); !sound) return sound;
+  if (Result<> sound = check_are_plain("points", points, request.profile(), true); !sound) return sound;
   if ((request.alternatives() > 0 || request.arrive_unix_ms() != 0) && client::has_dwells(request))
     return error(Code::kInvalidArgument, "a route with dwellMs may have neither alternatives nor arriveUnixMs");
   for (int i = 0; i < points.size(); ++i) {
@@ -206,21 +210,23 @@ Result<> check_request(const v1::IsochroneRequest& request) {
                  kMaxIsochroneSeconds);
   }
   if (Result<> known = check_metric(request); !known) return known;
-  return check_point("point", request.has_point(), request.point());
+  return check_point("point", request.has_point(), request.point(), request.profile());
 }
 
 Result<> check_request(const v1::NavigateRequest& request) {
   if (Result<> counted = check_count("stops", request.stops(), 0, kMaxRoutePoints - 2); !counted) return counted;
   for (int i = 0; i < request.stops_size(); ++i) {
-    if (Result<> sound = check_point(fmt::format("stops[{}]", i), true, request.stops(i), true); !sound) return sound;
+    if (Result<> sound = check_point(fmt::format("stops[{}]", i), true, request.stops(i), request.profile(), true);
+        !sound)
+      return sound;
   }
   if (request.segments().empty() || request.segments_size() > kMaxRouteSegments || request.map().empty()) {
     return error(Code::kInvalidArgument, "give the route's 1 to {} `segments`, and its snapshot's `map`",
                  kMaxRouteSegments);
   }
   if (Result<> known = check_metric(request); !known) return known;
-  return check_point("position", request.has_position(), request.position(), true).and_then([&] {
-    return check_point("destination", request.has_destination(), request.destination(), true);
+  return check_point("position", request.has_position(), request.position(), request.profile(), true).and_then([&] {
+    return check_point("destination", request.has_destination(), request.destination(), request.profile(), true);
   });
 }
 

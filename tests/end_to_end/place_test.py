@@ -169,6 +169,18 @@ class Place(ClusterTest):
             hint = self.client.place(replace(fix, previous_hint=hint)).hints[0]
         self.assertEqual(self.client.place(fleet["driver"]).hints, [hint.partition("~")[0]])
 
+    def test_a_fleet_of_bicycles_is_timed_as_bicycles_or_refused(self):
+        at, pickup = self.drives[0][0], (self.middles[0]["lon"], self.middles[0]["lat"])
+        fix = Point(at["lon"], at["lat"], unix_ms=at["unixMs"])
+        fleet = Fleet(self.client, "bicycle")
+        fleet.update({"plain": fix, "named": replace(fix, profile="bicycle"), "busy": replace(fix, via=[pickup])})
+        right = self.client.route([fix, pickup], profile="bicycle").duration
+        self.assertEqual(self.client.route([fleet["plain"], pickup], profile="bicycle").duration, right)
+        car, *bicycles = self.client.matrix([fix, fleet["plain"], fleet["named"]], pickup).durations[:, 0]
+        self.assertEqual(bicycles, [right, right])
+        self.assertNotEqual(car, right)
+        self.assertRaises(KestrelError, self.client.route, [fleet["plain"], pickup])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Mapping
 from dataclasses import replace
 from typing import Any
 
-from .calls import Point
+from .calls import Point, on_wire
 from .client import Client
 from .sizes import MAX_QUICK_PLACINGS
 
@@ -40,17 +40,23 @@ class Fleet:
         """
         drivers = [driver for driver, fix in fixes.items() if not _is_late(fix.unix_ms, self._newest_ms.get(driver))]
         for driver in drivers:
-            self._points[driver], self._newest_ms[driver] = _without_hinted_fields(fixes[driver]), fixes[driver].unix_ms
+            fix = fixes[driver]
+            self._points[driver] = replace(_without_hinted_fields(fix), profile=fix.profile or on_wire(self._profile))
+            self._newest_ms[driver] = fix.unix_ms
         for first in range(0, len(drivers), MAX_QUICK_PLACINGS):
             part = drivers[first : first + MAX_QUICK_PLACINGS]
-            points = [replace(fixes[driver], previous_hint=self._hints.get(driver, "")) for driver in part]
+            # The last three are for the calls that the point goes into, and Place refuses them.
+            points = [
+                replace(fixes[driver], previous_hint=self._hints.get(driver, ""), profile="", via=(), dwell_ms=0)
+                for driver in part
+            ]
             for driver, hint in zip(part, self._client.place(points, profile=self._profile).hints):
                 if hint:
                     self._hints[driver] = hint
                     self._points[driver] = replace(self._points[driver], hint=hint.partition("~")[0])
 
     def __getitem__(self, driver: Hashable) -> Point:
-        """The driver's newest fix with its hint, as a point of any call."""
+        """The driver's newest fix with its hint, as a point of any call. It names any profile but the car's."""
         return self._points[driver]
 
     def forget(self, driver: Hashable) -> None:

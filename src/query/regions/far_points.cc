@@ -6,6 +6,7 @@
 #include "map/placing/just_past.h"
 #include "query/points.h"
 #include "query/reply/replier.h"
+#include "query/request_traits.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -62,6 +63,7 @@ class FarPoints {
       v1::MatrixRequest& to_itself = *batch.add_calls()->mutable_matrix();
       v1::Point& alone = *to_itself.add_targets() = *far.point;
       alone.clear_via();
+      alone.clear_profile();
       alone.clear_dwell_ms();
       *to_itself.add_sources() = alone;
       to_itself.set_with_positions(true);
@@ -173,9 +175,7 @@ net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged&
 // Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, const JobTools& tools,
                                      Instant deadline) {
-  const bool needs_roads = std::any_of(request.sources().begin(), request.sources().end(),
-                                       [](const v1::Point& point) { return !point.profile().empty(); });
-  if (needs_roads || only_places(request) || !request.avoid().empty())
+  if (is_mixed(request) || only_places(request) || !request.avoid().empty())
     co_return co_await RoadsNeeded::wait(tools.scope, deadline, staged.costs.map(), request);
   FarPoints points{staged, CallPoints{request}.profile, tools, deadline};
   for (v1::Point& point : *request.mutable_sources()) {
