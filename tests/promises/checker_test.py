@@ -240,8 +240,8 @@ class Story(Record):
         for job in "rank_drivers", "plan_tour", "navigate":
             self.add(f"leg of {job}", "leg", 30, job=job, ms=700, least=700, walked=700)
         legs = dict(dwells=[0, 1_500_000], durationMs=[400_000, 9000], arrivalMs=[400_000, 1_909_000], total=409_000)
-        metrics = dict(metrics=["", SECOND_SLOT], alone=[[400_000, ""], [9000, SECOND_SLOT]], profile="car")
-        self.add("tour", "tour", 110, depart=110_000, age=6000, is_plain=[True, True], **legs, **metrics)
+        metrics = dict(metrics=["", SECOND_SLOT], profile="car")
+        self.add("tour", "tour", 110, depart=110_000, age=6000, unlike_plain=[], **legs, **metrics)
         self.add("set off", "set-off", 30, planned=700, left=700, best=700, is_same_start=True)
 
     def named_callers(self):
@@ -345,9 +345,9 @@ FLAWS = [
     ("G10", ["leg of rank_drivers"], dict(least=699)),
     ("G11", ["tour"], dict(arrivalMs=[400_000, 409_000])),
     ("G11", ["tour"], dict(total=1_909_000)),
-    ("G11", ["tour"], dict(metrics=["", "1970-01-01T00:00Z"], alone=None)),
-    ("G11", ["tour"], dict(metrics=["", ""], alone=None)),
-    ("G11", ["tour"], dict(alone=[[400_000, ""], [9001, SECOND_SLOT]])),
+    ("G11", ["tour"], dict(metrics=["", "1970-01-01T00:00Z"])),
+    ("G11", ["tour"], dict(metrics=["", ""])),
+    ("G11", ["tour"], dict(unlike_plain=["segments"])),
     ("G11", ["tour"], dict(depart=107_000)),
     ("G11", ["leg of plan_tour"], dict(walked=-1)),
     ("G12", ["alike by navigate"], dict(differences={"changeRoute": [True, None]})),

@@ -4,9 +4,8 @@ import random
 import time
 
 from clients.common import FOLDER, PARKS, WORLD, Roamer, batch, log, note, pause, thread
-from clients.metrics import SOON_MS, costs_of
+from clients.metrics import SLOT_MS, SOON_MS, costs_of
 from clients.sampler import MAPS, OFF_THE_MAP, SETTLED_S, differences, drawn_m, export, random_point
-from oracles.snapping import LAST_OFFSET
 from world import PROFILES, free_fixes, point_on
 
 DWELLS_MS = 0, 45_000, 200_000
@@ -109,19 +108,10 @@ def random_trip(dwells):
     return {"points": points, "withPositions": True, **any_profile()}
 
 
-def is_plain(leg, alone):
-    """Whether the leg ends at no junction, and does not start on a copy within a restriction via ways."""
-    offsets = [each[end].get("offset", 0) for each in (leg, alone) for end in ("start", "end")]
-    is_bound = leg["start"] != alone["start"] and offsets[0] == offsets[2]
-    return not is_bound and not {0, LAST_OFFSET} & set(offsets)
-
-
 def plan_tour(roamer):
-    """A tour that leaves now, or just before a slot ends. Its legs are then asked for alone, for the same times."""
-    request = random_trip(dwells=True) | random.choice(({}, {"departUnixMs": SOON_MS - 300_000}))
-    # With a heading, a start can be placed on another road than a stop is.
-    for stop in request["points"][1:]:
-        stop.pop("heading", None)
+    """A tour that leaves now, just before a slot ends, or as the next begins. It is also asked for with no dwells."""
+    departures = {}, {"departUnixMs": SOON_MS - 300_000}, {"departUnixMs": SOON_MS + 120_000}
+    request = random_trip(dwells=True) | random.choice(departures) | {"continueStraight": random.random() < 0.3}
     node, r = ask_any_node(roamer, "Route", request)
     if not r.ok:
         return
@@ -129,17 +119,12 @@ def plan_tour(roamer):
     found = {key: [leg.get(key, 0) for leg in legs] for key in ("durationMs", "arrivalMs")}
     found |= dict(metrics=[leg.get("metric", "") for leg in legs], dwells=[p["dwellMs"] for p in points[:-1]])
     found |= dict(depart=depart, asked=request.get("departUnixMs"), total=r.body.get("durationMs", 0))
-    starts = [depart + arrival - ms for arrival, ms in zip(found["arrivalMs"], found["durationMs"])]
-    singles = [
-        request | {"points": [p | {"dwellMs": 0} for p in pair], "departUnixMs": start}
-        for pair, start in zip(itertools.pairwise(points), starts)
-    ]
-    if "departUnixMs" not in request and starts[0] == depart:
-        del singles[0]["departUnixMs"]
-    results = together(roamer, *(("Route", single) for single in singles))
-    if results and all(x.id == r.id and "moved" not in x.body for x in (r, *results)):
-        found["alone"] = [[x.body.get("durationMs", 0), x.snap.get("metric", "")] for x in results]
-        found["is_plain"] = [is_plain(leg, x.body["legs"][0]) for leg, x in zip(legs, results)]
+    # All legs have the same weights if the tour begins and ends in one slot.
+    if found["asked"] and depart // SLOT_MS == (depart + found["arrivalMs"][-1]) // SLOT_MS:
+        plain = ask(roamer, "Route", request | {"points": [p | {"dwellMs": 0} for p in points]})
+        if plain.id == r.id and plain.status in (200, 404):
+            keys = "durationMs", "segments", "positions", "tolls", "moved"
+            found["unlike_plain"] = [key for key in keys if plain.body.get(key) != r.body.get(key)]
     log("tour", node=node, t0=r.t0, t1=r.t1, of=r.id, age=r.age, **found, profile=request["profile"], request=request)
     yield r.body
 

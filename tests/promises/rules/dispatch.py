@@ -36,9 +36,7 @@ def tours(judge):
             depart = x.depart + arrival - ms if x.asked or arrival > ms else None
             is_right = is_as_asked(Event(depart=depart, avoid=[]), x.profile, metric, ms)
             judge.holds("G11", is_right, x, f"a leg that leaves at {depart} is not in the slot {metric}")
-        for ms, metric, alone, is_plain in zip(x.durationMs, x.metrics, x.alone or [], x.is_plain or []):
-            if is_plain:
-                judge.holds("G11", alone == [ms, metric], x, "a leg differs alone")
+        judge.holds("G11", not x.unlike_plain, x, "it differs from the route with no dwells")
         if x.asked:
             judge.holds("G11", x.depart == x.asked, x, "it leaves at another time")
         elif (state := judge.at(x)).calm:
