@@ -13,6 +13,7 @@ Status: fixed, but for a start with no trail that another road leads to. Found b
 - A one-way original that no turn leads onto keeps only the turns of the copies that cars do get onto.
 
 **What cannot be mended.** With no trail, a driver who came from a side road and one who came from the restricted way send the same point. The turn is lawful for the first, so it stays.
+Obeying the ban in doubt was weighed again for 0.11.1, and not built. It would only move the error: in the town of `PlacingOnAViaWay`, the lawful driver would get 651 m for 202. `ADriverWithNoTrailWhoHasEnteredTheRestrictionIsBound` is an expected failure.
 
 **What is left.** A waypoint on the via way frees the car, unless the route has `continueStraight`. The original of a restriction with hours has no timed ban.
 

@@ -76,6 +76,9 @@ struct Score {
 
   int calls = 0;
   std::map<std::string, int> answers;
+  // The answers that are marked `ambiguous`, and the wrong ones among them.
+  int marked = 0;
+  int marked_wrong = 0;
   double cpu_s = 0;
   // How long after a wrong turn it was first reported.
   std::vector<size_t> delays_s;
@@ -351,6 +354,7 @@ class Drive {
   void count(const std::string& kind, std::string_view when, const Result<v1::NavigateResponse>& reply, double driven_m,
              Score& score) const {
     ++score.answers[kind], ++score.calls;
+    if (reply && reply->current().ambiguous()) ++score.marked, score.marked_wrong += kind == "right" ? 0 : 1;
     if (kind == "right" || std::getenv("KESTREL_DRIVES") == nullptr) return;
     fmt::print(
         "{}|{}|{}|{}|heading {:d}|trail {:d}|trims {}|error {}|seed {}|driven {:.0f}|left {:.0f}|told {:.0f}|stops "
@@ -398,6 +402,7 @@ Scores drive_in_every_scene(World& world) {
                  1e6 * score.cpu_s / score.calls);
       for (const auto& [kind, count] : score.answers)
         fmt::print("{}", kind == "right" ? "" : fmt::format(" {} {}", count, kind));
+      fmt::print(", {} marked with {} wrong", score.marked, score.marked_wrong);
       std::vector<size_t>& delays = score.delays_s;
       std::ranges::sort(delays);
       if (!delays.empty())
@@ -422,6 +427,9 @@ void expect_each_kind_is_rare(std::map<std::string, Score>& by_caller) {
   for (const auto& [kind, count] : by_caller["trail"].answers) answers[kind] += count;
   for (const char* kind : {"too long", "too short", "off_route", "changed"})
     EXPECT_LT(answers[kind], answers["right"] / 125) << kind;
+  // Most wrong answers to a lone fix are marked, and few others are.
+  EXPECT_GT(by_caller["bare"].marked_wrong, by_caller["bare"].wrong() * 3 / 4);
+  for (const auto& [caller, score] : by_caller) EXPECT_LT(score.marked, score.calls / 40) << caller;
 }
 
 void expect_few_wrong(Scores scores) {

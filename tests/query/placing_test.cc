@@ -1354,6 +1354,13 @@ TEST_F(PlacingOnAViaWay, ATrailThatHasEnteredTheRestrictionBindsTheDriver) {
   EXPECT_NEAR(closing({ahead}).metres({bound, past_the_ban}), 202, 10);
 }
 
+// The driver from the side road sends the very same point, and may make the turn.
+TEST_F(PlacingOnAViaWay, ADriverWithNoTrailWhoHasEnteredTheRestrictionIsBound) {
+  v1::Point lone = bound;
+  lone.clear_trail();
+  test::expect_known_bug("exact-start-within-restriction-is-unbound", closing({}).metres({lone, past_the_ban}) > 500);
+}
+
 TEST_F(PlacingOnAViaWay, AStopDoesNotLiftTheBan) {
   Traffic traffic = closing({});
   const std::vector points{at(100, 0, kEast), at(300, 0), past_the_ban};

@@ -193,6 +193,7 @@ TEST_F(Trails, NavigateTakesADriverJustPastTheDestinationForArrivedWithNoTrail) 
   car_.along("BC").along("CF").along("FE", 0, 0.44);
   EXPECT_EQ(navigate({"BC", "CF", "FE"}, '3', alone(driver())).distance_m(), 0);
   drift({0, 15});
+  EXPECT_TRUE(navigate({"BC", "CF", "FE"}, '3', alone(driver())).ambiguous());
   test::expect_known_bug("exact-navigate-misses-arrival",
                          navigate({"BC", "CF", "FE"}, '3', alone(driver())).distance_m() < 40);
 }

@@ -405,6 +405,8 @@ class Navigation:
     high: float | None = None
     remaining_distance: float | None = None
     ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
+    # Whether another place on the route fits the driver about as well.
+    ambiguous: bool = False
 
     @staticmethod
     def read(reply: Message) -> "Navigation":
@@ -420,6 +422,7 @@ class Navigation:
             *read_range(current),
             remaining_distance=None if current.problem else current.distance_m,
             ignored_hints=read_reasons(reply.ignored_hints),
+            ambiguous=current.ambiguous,
         )
 
 

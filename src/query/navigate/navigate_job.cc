@@ -293,6 +293,7 @@ const SegmentId* NavigateJob::measure(v1::Remainder& remainder) {
     leg.set_segment_count(path.segments.size());
   }
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
+  remainder.set_ambiguous(has_level_4() && has_rival_places(map_, progress().token, trip_.segments));
   remainder.set_duration_ms(time_ms(progress().remainder));
   remainder.set_distance_m(static_cast<double>(length_cm) / 100);
   // The next call needs the start of a way out too.

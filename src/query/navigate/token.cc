@@ -100,6 +100,23 @@ void set_last_fix(const match::Fix& fix, pb::Token& token) {
   if (fix.heading >= 0) token.set_heading(fix.heading);
 }
 
+bool has_rival_places(const map::Map& map, const pb::Token& token, std::span<const SegmentId> route) {
+  // The first is in hundredths, as the places' costs are. journal/bugs/lone-fix-fits-two-passes.md has other values.
+  constexpr uint32_t kRivalCost = 200;
+  constexpr uint64_t kApartCm = 100'00;
+  for (int at = 1; at < token.places_size(); ++at) {
+    const pb::Token::Place &likeliest = token.places(0), &other = token.places(at);
+    if (other.is_off_route() || other.cost() > likeliest.cost() + kRivalCost) continue;
+    const auto [first, last] = std::minmax(likeliest, other, [](const auto& one, const auto& next) {
+      return std::pair{next.segments(), one.offset()} < std::pair{one.segments(), next.offset()};
+    });
+    const map::Path between{route.last(first.segments()).first(first.segments() - last.segments() + 1),
+                            static_cast<uint16_t>(first.offset()), static_cast<uint16_t>(last.offset())};
+    if (between.length_cm(map) > kApartCm) return true;
+  }
+  return false;
+}
+
 size_t segments_of_way_out(const map::Map& map, const map::MapBarriers& barriers,
                            std::span<const SegmentId> first_leg) {
   if (!barriers.any()) return 0;

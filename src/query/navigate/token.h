@@ -32,6 +32,9 @@ void set_legs(std::span<const map::Path> legs, pb::Token& token);
 void set_sent(std::span<const SegmentId> segments, size_t passed, pb::Token& token);
 void set_last_fix(const match::Fix& fix, pb::Token& token);
 
+// Whether the token has the driver at two places, far apart along the route, that are about equally likely.
+bool has_rival_places(const map::Map& map, const pb::Token& token, std::span<const SegmentId> route);
+
 // How a route was asked for and begins.
 struct RouteStart {
   match::Fix fix;

@@ -11,6 +11,7 @@ namespace {
 void set_problem(const char* problem, v1::Remainder& current) {
   current.set_problem(problem);
   current.clear_legs();
+  current.clear_ambiguous();
   current.clear_duration_ms();
   current.clear_distance_m();
 }
