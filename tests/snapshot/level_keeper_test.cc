@@ -108,11 +108,11 @@ TEST(LevelKeeper, DoesNotRiseWhileNoQueryNodeIsHeard) {
   EXPECT_EQ(keeper.next(kOld, kStart + 1h), kOld);
 }
 
-TEST(LevelKeeper, LiftsAnOlderStoreToTheLastReleasesLevelAtOnce) {
+TEST(LevelKeeper, LiftsAnOlderStoreAtOnceToTheLevelOfTheOldestReleaseThatMayJoin) {
   LevelKeeper keeper;
   keeper.observe(view_of({kNew, 0}), kStart);
-  EXPECT_EQ(keeper.next(0, kStart), kOld);
-  EXPECT_EQ(keeper.next({}, kStart), kOld);
+  EXPECT_EQ(keeper.next(0, kStart), 2);
+  EXPECT_EQ(keeper.next({}, kStart), 2);
 }
 
 TEST(LevelKeeper, NeverFalls) {
