@@ -28,7 +28,9 @@ void adopt(Moment now, pb::Override& entry) {
 void count_downtime(const pb::Timeline& before, int64_t resumed_ms, pb::Override::Lifetime& lifetime) {
   if (resumed_ms <= lifetime.counted_stamp_ms()) return;
   int64_t down_from_ms = lifetime.counted_stamp_ms();
-  if (before.noted_stamp_ms() < resumed_ms && before.noted_stamp_ms() >= down_from_ms) {
+  // An order that comes back after a fork may have missed an earlier outage too.
+  const bool is_of_last_run = before.resumed_stamp_ms() <= down_from_ms;
+  if (is_of_last_run && before.noted_stamp_ms() < resumed_ms && before.noted_stamp_ms() >= down_from_ms) {
     down_from_ms = before.noted_stamp_ms();
     lifetime.set_lead_ms(std::max(lifetime.lead_ms(), before.lead_ms()));
   }
