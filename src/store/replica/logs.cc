@@ -1,8 +1,24 @@
 #include "store/replica/logs.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::store {
+namespace {
+
+// Whether the writer's latest start goes on from the entry. Each cutoff names the last entry that a start has kept,
+// and so the start before it. After a fork, such an entry takes the place of those that only the lost side had settled.
+bool is_kept_by_writer(const Roster& roster, const Receipt& entry) {
+  Cutoff cutoff = roster.cutoff(entry.writer);
+  if (entry.position.epoch >= cutoff.epoch) return true;
+  const std::vector<Cutoff> recent = roster.recent_cutoffs(entry.writer);
+  for (const Cutoff& earlier : recent | std::views::reverse) {
+    if (cutoff.last.epoch > entry.position.epoch && earlier.epoch == cutoff.last.epoch) cutoff = earlier;
+  }
+  return entry.position.epoch == cutoff.last.epoch && entry.position <= cutoff.last;
+}
+
+}  // namespace
 
 net::Task<> Logs::load(Coverage unneeded) {
   const Storage::Rows rows = co_await storage_.scan_all(keys::kLogBounds);
@@ -50,6 +66,11 @@ uint64_t Logs::bytes() const {
   return bytes;
 }
 
+uint64_t Logs::highest_own_epoch() const {
+  const MemberId self = roster_.self().id;
+  return std::max(covered_anywhere_.of(self).epoch, logs_.contains(self) ? logs_.at(self).end().epoch : 0);
+}
+
 net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after, size_t max_bytes) {
   Log& log = of(writer);
   const Log::Page read = co_await log.read(std::max(after, dispensable_.of(writer)), log.end(), max_bytes);
@@ -75,7 +96,7 @@ void Logs::take(pb::Page& page) {
     if (!entry || !has_room()) break;
     if (entry->position() <= (fresh.empty() ? log.end() : fresh.back()->position())) continue;
     // A page that was long on its way may hold orphans of an earlier start, which must not displace settled entries.
-    if (entry->previous() < log.settled() && entry->position().epoch < roster_.cutoff(writer).epoch) break;
+    if (entry->previous() < log.settled() && !is_kept_by_writer(roster_, {writer, entry->position()})) break;
     room_ -= std::min<uint64_t>(room_, entry->bytes().size());
     fresh.push_back(std::make_shared<const Entry>(std::move(*entry)));
   }
@@ -93,7 +114,7 @@ void Logs::note_free_bytes(uint64_t free_bytes) {
 void Logs::cover(ManifestPtr committed) {
   covered_ = committed->covered_everywhere();
   dispensable_ = committed->dispensable();
-  covered_anywhere_.extend(committed->covered_anywhere());
+  note_read(*committed);
   committed_ = std::move(committed);
 }
 

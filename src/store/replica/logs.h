@@ -52,6 +52,12 @@ class Logs {
   bool has_held_probes() const;
   uint64_t bytes() const;
 
+  // This is the highest epoch that this node's own log has reached, or that a snapshot has read of it. An owner may
+  // have read from a start that a fork or a salvage has lost, and nothing that is written in a lower epoch would be
+  // read.
+  uint64_t highest_own_epoch() const;
+  void note_read(const Manifest& committed) { covered_anywhere_.extend(committed.covered_anywhere()); }
+
   // The next page for a peer whose copy ends at `after`. A peer that is far behind skips what is already covered.
   net::Task<pb::Page> page_for_peer(MemberId writer, Position after, size_t max_bytes);
   // Appends what is new, if the page joins on and the disk keeps up and has room.

@@ -127,6 +127,7 @@ net::Task<> Node::open(const Start& start) {
   const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
   const Coverage covered = newest ? newest->dispensable() : Coverage{};
   co_await logs_.load(covered);
+  if (newest) logs_.note_read(*newest);
   co_await forks_.load();
   co_await storage_.synced();
   logs_.note_free_bytes(disk_.free_bytes());
@@ -196,7 +197,7 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
   const uint64_t calendar = epoch_at(scope_.loop().unix_ms());
   const uint64_t used = std::max({roster_.epoch(), remembered.epoch, roster_.anchored().epoch, roster_.least_epoch()});
-  co_return std::max(used, calendar) + 1 + random_.below(1 << 16);
+  co_return std::max({used, calendar, logs_.highest_own_epoch()}) + 1 + random_.below(1 << 16);
 }
 
 net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {
@@ -391,6 +392,8 @@ void Node::tick() {
   reads_.tick();
   writer_.give_up(scope_.now());
   logs_.shrink_caches();
+  if (logs_.highest_own_epoch() > roster_.epoch())
+    storage_.after_sync([this] { restart({.cause = "a snapshot covers a later start of this node"}); });
 }
 
 bool Node::is_empty() const { return catalog_.empty() && !logs_.has_held_probes(); }

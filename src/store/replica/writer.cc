@@ -12,7 +12,9 @@ constexpr uint64_t kMaxWaitingBytes = uint64_t{64} << 20;
 Writer::Writer(net::Scope& scope, Storage& storage, const Roster& roster, const MemberLinks& peers, Logs& logs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs) {}
 
-void Writer::begin() { write(Entry{std::span<const Part>{}}); }
+void Writer::begin() {
+  if (!is_outrun()) write(Entry{std::span<const Part>{}});
+}
 
 void Writer::append(Entry batch, Done done) {
   held_bytes_ += batch.bytes().size();
@@ -22,7 +24,7 @@ void Writer::append(Entry batch, Done done) {
 
 void Writer::write_held() {
   const Instant now = scope_.now();
-  while (!held_.empty() && link_window_.has_room(now) && disk_window_.has_room(now)) {
+  while (!held_.empty() && !is_outrun() && link_window_.has_room(now) && disk_window_.has_room(now)) {
     Held next = take_oldest_held();
     const size_t bytes = next.batch.bytes().size();
     const Position position = write(std::move(next.batch));

@@ -51,6 +51,8 @@ class Writer {
   };
 
   Position write(Entry entry);
+  // The node is then about to start again, with a higher epoch.
+  bool is_outrun() const { return logs_.highest_own_epoch() > roster_.epoch(); }
   void write_held();
   Held take_oldest_held();
   void finish_oldest(const Result<Receipt>& outcome);

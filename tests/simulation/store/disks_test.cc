@@ -279,6 +279,26 @@ TEST_F(DiskStory, AnOldDiskHeedsAPeerThatLeavesBeforeTheSurveyEnds) {
   EXPECT_EQ(status(kB)->fork_warning, "");
 }
 
+// An owner has read from a start of A that is lost, and whose clock was ahead.
+TEST_F(DiskStory, ANodeWritesAboveWhatASnapshotCoversOfALostStart) {
+  for (const size_t members : {1, 3}) {
+    begin(members);
+    cluster_->stop_watching_disks();
+    cluster_->history().allow_a_fork();
+    const Receipt old = append(kA);
+    Manifest manifest = seal(1);
+    const Receipt lost{old.writer, {old.position.epoch + (uint64_t{1} << 40), 0}};
+    for (store::Coverage& coverage : manifest.coverage) coverage.extend(lost);
+    ASSERT_TRUE(commit(manifest));
+    for (int starts = 0; starts < 2; ++starts) {
+      wait(5s);
+      EXPECT_GT(append(kA).position, lost.position);
+      machine(kA).cut_power();
+      machine(kA).start();
+    }
+  }
+}
+
 TEST_F(DiskStory, AForkIsNoticedThoughARebuildWasBegunBeforeIt) {
   fork([&] {
     ASSERT_TRUE(commit(seal(1)));
@@ -995,6 +1015,22 @@ TEST_F(DiskStory, AfterAForkReadersGetPastWhatOnlyALostSnapshotCovered) {
   wait(1s);
   EXPECT_THAT(read_on(after.coverage[kNorth]), ElementsAre("1"));
   EXPECT_THAT(status(kA)->fork_warning, HasSubstr(machine(kB).url()));
+}
+
+TEST_F(DiskStory, AfterAForkThePeerCatchesUpThoughTheRestoredNodeHasStartedAgainAndNoSnapshotCame) {
+  fork([&] {
+    append(kB);
+    ASSERT_TRUE(commit(seal(1)));
+    append(kB);
+  });
+  const Receipt since = append(kB);
+  for (int starts = 0; starts < 3; ++starts, wait(5s)) {
+    machine(kB).cut_power();
+    machine(kB).start();
+  }
+  machine(kA).start();
+  ASSERT_TRUE(comes_to_serve(kA, 30s)) << status(kA)->state;
+  EXPECT_TRUE(cluster_->disk_holds(kA, since));
 }
 
 TEST_F(DiskStory, AFailedChangeLeavesTheOtherClusterThatItNamedAlone) {
