@@ -22,6 +22,6 @@ A hint stands for a fix's speed and accuracy, so it must carry the allowance. It
 **What else had to follow.** `Navigate` lost three kinds of such routes in its random tests. It did not know that a route may start behind the driver, it took a turn at the first stop for a drive back to it,
 and it called a way out of a closure closed if that began at a stop. A first version also put a car that had just left a closed road back on it.
 
-**Not covered.** A device that reports a speed of 0 for none counts as standing. A pickup that lies just behind the *drop-off*, as at one hotel's door, still takes a drive round the block. No fix is at fault there.
+**Not covered.** A device that reports a speed of 0 for none counts as standing. A pickup that lies [just behind the drop-off](pickup-behind-drop-off-circles-block.md) still takes a drive round the block.
 
 **Tests.** `Pairs.ADriverWhoStandsJustPastAStopIsAtThatStop` and `JustPast.*`.

@@ -9,6 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from harness import KESTREL, PATIENCE_S, ClusterTest, post
+from known_bug import expect_known_bug
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from kestrel_client import Client, Fleet, KestrelError, Point  # noqa: E402
@@ -180,6 +181,13 @@ class Place(ClusterTest):
         self.assertEqual(bicycles, [right, right])
         self.assertNotEqual(car, right)
         self.assertRaises(KestrelError, self.client.route, [fleet["plain"], pickup])
+
+    def test_a_driver_whose_fix_is_hours_old_should_be_marked(self):
+        def reply_for(age_s):
+            driver = self.middles[0] | {"unixMs": int((time.time() - age_s) * 1000)}
+            return self.call("Matrix", {"sources": [driver], "targets": self.middles[:1]})
+
+        expect_known_bug("old-fix-is-ranked-unmarked", reply_for(3 * 3600).keys() != reply_for(0).keys())
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@
 #include "map/placing/waypoints.h"
 #include "query/metrics/mid_trip.h"
 #include "query/troubled_town.h"
+#include "support/known_bug.h"
 #include "support/town.h"
 #include "tools/check/placing.h"
 
@@ -234,6 +235,24 @@ TEST_F(JustPast, GoesByTheAccuracyAndTheSpeed) {
 TEST_F(JustPast, HoldsStraightOnOverAJunction) {
   EXPECT_EQ(seconds_by(at("AB", 90, false), at("BC", 10)), 6);
   EXPECT_GT(seconds_by(at("DA", 90, false), at("AB", 10)), 40);
+}
+
+TEST_F(JustPast, ShouldHoldForAPickupJustBehindTheDropOff) {
+  const int seconds = seconds_by(at("BC", 52, false), at("AB", 50));
+  ASSERT_GE(seconds, 10);
+  test::expect_known_bug("pickup-behind-drop-off-circles-block", seconds == 10);
+}
+
+TEST(Pairs, ADropOffInALongDeadEndShouldCostOneTurnInTheRoad) {
+  const test::Town town{"A-B-------------------C"};
+  const auto at = [&](std::string_view road, double share, bool with_heading) {
+    return point_on(town.map(), town.position(road, share), with_heading);
+  };
+  v1::MatrixRequest request = pair_of(at("AB", 0.5, true), at("AB", 0.2, false));
+  *request.mutable_sources(0)->add_via() = at("BC", 0.05, false);
+  const int ms = Closures{town.map(), {}}.matrix(request).durations_ms(0);
+  ASSERT_GT(ms, 20'000);
+  test::expect_known_bug("t-clients-via-drives-to-end-of-dead-end", ms < 60'000);
 }
 
 // Two snapshots stand for the two slots.
