@@ -42,6 +42,7 @@ so four either way. Seed 78 is among those that the test runs. The tools do with
 
 Callgrind, on the probes of `bench/counts`: 10,692 instructions a probe became 11,310, which is 5.8% more, and its simulated misses went from 73.9 to 86.4. That includes the dates of [old queues](old-queues.md).
 All of that benchmark's drivers are in their first 75 s, so each has a `Rewind`, and it makes a summary every 5 s.
+In the test's queues whose fixes are each 0 to 60 s late, following again took 77,000 more matches for about 129,000 fixes.
 
 A stored probe takes 17 bytes for 16, and each part 8 more. A driver who has left takes about 130 bytes of its owner's memory for an hour, by the sizes of the types.
 A clock that is put back by 15 to 60 s, with no sequences, now mutes its driver for that long. It was noticed after 15 to 35 s.

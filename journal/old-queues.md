@@ -30,8 +30,11 @@ All five are on a motorway. The likely rest is cars that braked for the queue, w
 
 `kestrel score` on Porto with 6,000 drivers and seed 11, one run each before and after the first step: the median error of trips went from 5.02% to 4.99%, and that of pickups from 5.61% to 5.50%. False jams did not change.
 
+It costs a thin fleet with no week. On two days of San Francisco's cabs, the median error went from 14.4% to 14.8%, and the bias from −2.8% to −5.5%, with [a lower limit on lone queues](bugs/one-crawling-phone-slows-quiet-street.md).
+Lending old queues had made up for some of the delays that such a fleet does not see.
+
 `Evaluation.SkipsIdleYears` asked that five cars' speeds stand for six hours in a quiet place, where no answer is marked for them. It now asks for free flow.
 
 ## What stays
 
-The time lost in a queue that only one car saw is still shared out as a wait, over half an hour, in regions whose probes are thin. A second car on that road takes it back.
+The time lost in a queue that only one car saw is still shared out as a wait, over half an hour, in regions whose probes are thin. A second slow car on that road takes it back.

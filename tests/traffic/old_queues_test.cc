@@ -1,6 +1,7 @@
 // No old queue is in an estimate: a street that once had one ends up like a twin that never heard its cars.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/seeds.h"
 #include "traffic/street.h"
 
@@ -74,6 +75,14 @@ TEST(OldQueues, AreGoneAfterTenMinutesWhateverBecameOfTheFeed) {
     EXPECT_LT(late_delay_s(story, true) - late_delay_s(story, false), 0.1 * 2800 / story.road.m_s())
         << "seed " << seed << ", " << story.road << ", pace " << story.pace << ", cars " << story.cars;
   }
+}
+
+TEST(OldQueues, OneCrawlingPhoneAddsLittleToAQuietStreet) {
+  Street street{kSideStreet};
+  street.drive(street.queue(700, 600, 1), 0);
+  const double most_s = street.delays(5, 1500).most_s;
+  EXPECT_LT(most_s, 70);
+  test::expect_known_bug("one-crawling-phone-slows-quiet-street", most_s < 5);
 }
 
 TEST(OldQueues, AWaitAtLightsFadesByAllOfAnOutage) {

@@ -1,6 +1,7 @@
 // What senders' names and fixes' numbers tell apart.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "support/shifted_seed.h"
 #include "traffic/seeds.h"
 #include "traffic/street.h"
@@ -60,6 +61,7 @@ TEST(Senders, ANameOrNumbersTellAFrozenGatewayFromStandingCarsThoughOthersMoveNe
     EXPECT_LT(delay_from_frozen_gateway_s({.numbers = true}, seed, true), 30) << "seed " << seed;
   }
   EXPECT_GT(untold_jams, 5) << "the scenes should deceive an owner that is told nothing";
+  test::expect_known_bug("unnamed-frozen-gateway-makes-jams", untold_jams == 0);
 }
 
 // The same gateway, but one of its last places may be a stray, it may upload seldom, and its counters may begin again.

@@ -49,7 +49,9 @@ TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {
     Tunnel tunnel{kMain};
     for (int start_s = 0; start_s < 700; start_s += 12) tunnel.drive_through(tunnel.queue(1000, 99, 0.0, 300), start_s);
     std::map<DriverHash, std::pair<double, Fix>> last;
-    for (const auto& [at_s, fix] : tunnel.uploads()) last[fix.driver] = {at_s, fix};
+    for (const auto& [at_s, fix] : tunnel.uploads()) {
+      if (at_s < 700) last[fix.driver] = {at_s, fix};
+    }
     for (const auto& [driver, upload] : last) {
       Fix fix = upload.second;
       for (int later_s = 4; repeats && later_s < 500; later_s += 4) {

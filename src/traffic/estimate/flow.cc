@@ -31,8 +31,8 @@ constexpr float kShortestRedS = 2;
 constexpr float kRoundingS = 0.6F;
 // Only the weight of the pace is stored. At lights that of the wait is greater, as it is remembered for longer.
 constexpr float kWaitsPerPace = Road::kWaitMemoryS / Road::kPaceMemoryS;
-// A lone queue counts for at most so long.
-constexpr float kLongestQueueS = 180;
+// A lone queue counts for at most so long on each road, as it may be one phone that crawls.
+constexpr float kLongestQueueS = 40;
 // When a feed comes back, the last so many seconds that it was away are made up for by halves, and the rest at once.
 constexpr float kLongestEasedS = 240;
 // Without live traffic, evidence lasts so many times as long: a road's pace for about a day.
@@ -174,7 +174,7 @@ void Flow::add(const Passage& passage, Road& road) {
   const bool has_queued = own_pace > kQueuePace || (passage.was_held_up && own_pace > kTraceRatio);
   if (is_live_ && has_queued && (!road.signal || borne_out > kTraceRatio)) {
     const uint32_t index = segments_.index_of(passage.segment);
-    if (road.queue_ticks == 0 && borne_out > 0) zones_.forget_lone_queues(index, road.group);
+    if (road.queue_ticks == 0 && borne_out > kLeastStopAndGoPace) zones_.forget_lone_queues(index, road.group);
     return note_queue(index, Road::kQueueTicks - std::floor(passage.age_s / kQueueTickS), road);
   }
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
