@@ -1,6 +1,6 @@
 # A query node that was started at the URL of a cut-off one left two snapshots in service
 
-Status: fixed. Found by a tester (a model) while testing 0.5.0.
+Status: fixed, but for a clone of a running node whose disk has no serial number or keeps it. Found by a tester (a model) while testing 0.5.0.
 
 **How it showed.** The only query node was cut off, its address was moved, and a new one started there. The new one
 moved on, while the old one went on renewing its own lease.
@@ -23,7 +23,14 @@ Voters that 0.5.0 named have no such marks. They count as ended, so an upgrade m
 
 **Tests.** `ServiceStory.NewNodesAtTheUrlsOfVotersThatAreCutOffDoNotSpeakForThem` and `tests/snapshot/process_test.cc`.
 
-## Why a clone cannot be told
+## Since 0.11.1, most clones are told
+
+The argument below assumes that a clone has all that the original has. But a volume that is made from a snapshot has another serial number, so the claim on the folder now includes that. Such a clone proves nothing of the original, whose seat is waited out.
+The machine's hardware id was weighed too. Only root can read it, and it changes when a disk is merely moved. `EndOfAVoter.IsProvedAfterABootOnlyOnTheSameDisk` tests it with a made-up sysfs, and has the expected failure for what stays. No real clone was tried.
+
+The cost is that snapshots wait up to 90 s if every voting query node is killed and comes back on a restored volume, or is killed under 0.11.0 and comes back upgraded after a reboot.
+
+## Why a clone with the same serial number cannot be told
 
 Compare two runs. In one, the only query voter loses power, and starts again from its disk. In the other it is cut off, and a clone of that disk starts at its URL.
 The new process has the same files in both, and every node on its side gets the same messages.

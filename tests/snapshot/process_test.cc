@@ -1,10 +1,14 @@
 #include "snapshot/service/process.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
 #include <future>
 
+#include "support/known_bug.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::snapshot {
@@ -54,6 +58,29 @@ TEST_F(EndOfAVoter, IsNotProvedByTheEndOfARunInACopyOfItsFolder) {
 
 TEST_F(EndOfAVoter, IsNotProvedBySharingItsFolderWhileItRuns) {
   EXPECT_FALSE(has_ended(voter, ThisVoter{"q", "http://q:1", data}.voter()));
+}
+
+// A clone has the same files and inodes, but runs on another boot, and has no record of the end of the original.
+TEST_F(EndOfAVoter, IsProvedAfterABootOnlyOnTheSameDisk) {
+  first.reset();
+  struct stat facts{};
+  ASSERT_EQ(::stat(data.c_str(), &facts), 0);
+  const std::filesystem::path device =
+      folder / fmt::format("dev/block/{}:{}", major(facts.st_dev), minor(facts.st_dev));
+  std::filesystem::create_directories(device);
+  const auto boot_on = [&](const char* serial, uint64_t life) {
+    std::ofstream{device / "serial"} << serial;
+    pb::Voter booted = ThisVoter{"q", "http://q:1", data, {}, false, folder.path()}.voter();
+    booted.set_life(life);
+    booted.mutable_process()->mutable_claims()->Truncate(1);
+    booted.mutable_process()->clear_ended_runs();
+    return booted;
+  };
+  const pb::Voter original = boot_on("vol-1", 1);
+  EXPECT_TRUE(has_ended(original, boot_on("vol-1", 2)));
+  EXPECT_FALSE(has_ended(original, boot_on("vol-2", 2)));
+  const pb::Voter with_no_serial = boot_on("", 1);
+  test::expect_known_bug("service-reused-url-turns-answers-back", !has_ended(with_no_serial, boot_on("", 2)));
 }
 
 TEST_F(EndOfAVoter, IsNotProvedByItself) { EXPECT_FALSE(has_ended(voter, voter)); }

@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/file_system.h"
 #include "base/hash.h"
 
 namespace kestrel::snapshot {
@@ -52,14 +53,14 @@ std::vector<uint64_t> ended_runs_in(int file) {
 }  // namespace
 
 ThisVoter::ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
-                     const std::filesystem::path& anchor, bool keeps_vote) {
+                     const std::filesystem::path& anchor, bool keeps_vote, const std::filesystem::path& sysfs) {
   voter_.set_name(name);
   voter_.set_url(url);
   voter_.set_knows_seats(true);
-  claim_folder(data);
+  const uint64_t folder = claim_folder(data, sysfs);
   if (!voter_.has_process()) return;
   // No vote was saved under this run's number, so opening the files under it erases them.
-  votes_ = std::make_unique<VoteFiles>(keeps_vote ? voter_.process().claims(0) : voter_.process().run(), data, anchor);
+  votes_ = std::make_unique<VoteFiles>(keeps_vote ? folder : voter_.process().run(), data, anchor);
   if (!keeps_vote) votes_.reset();
 }
 
@@ -79,23 +80,25 @@ void ThisVoter::record_end() const {
 }
 
 // A copy of the folder has another inode. A clone of the whole disk has not, so on another machine or after a boot the
-// folder counts only together with the URL.
-void ThisVoter::claim_folder(const std::filesystem::path& data) {
+// folder counts only together with the URL and the disk's serial number.
+uint64_t ThisVoter::claim_folder(const std::filesystem::path& data, const std::filesystem::path& sysfs) {
   std::error_code unwritable;
   std::filesystem::create_directories(data, unwritable);
   lock_ = open((data / "node.lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
   struct stat file{};
   const uint64_t mark = flock(lock_, LOCK_EX | LOCK_NB) == 0 && fstat(lock_, &file) == 0 ? mark_in(lock_) : 0;
   if (mark == 0) {
-    return spdlog::warn("{} is in use or cannot be written, so it will not show that this node has ended",
-                        data.string());
+    spdlog::warn("{} is in use or cannot be written, so it will not show that this node has ended", data.string());
+    return 0;
   }
   pb::Process& process = *voter_.mutable_process();
   process.set_run(random_number());
   for (const uint64_t run : ended_runs_in(lock_)) process.add_ended_runs(run);
-  process.add_claims(hash64(fmt::format("{} {} {}", mark, file.st_ino, voter_.url())));
+  const uint64_t folder = hash64(fmt::format("{} {} {}", mark, file.st_ino, voter_.url()));
+  process.add_claims(folder ^ device_serial(data, sysfs));
   const std::string boot = boot_id();
   if (!boot.empty()) process.add_claims(hash64(fmt::format("{} {} {} {}", mark, file.st_ino, file.st_dev, boot)));
+  return folder;
 }
 
 bool has_ended(const pb::Voter& voter, const pb::Voter& witness) {

@@ -15,8 +15,10 @@ namespace kestrel::snapshot {
 class ThisVoter {
  public:
   // `anchor` is the path of the node's anchor, or empty. Unless it `keeps_vote`, an earlier process's vote is erased.
+  // The kernel tells in `sysfs` which disk the folder is on.
   ThisVoter(const std::string& name, const std::string& url, const std::filesystem::path& data,
-            const std::filesystem::path& anchor = {}, bool keeps_vote = false);
+            const std::filesystem::path& anchor = {}, bool keeps_vote = false,
+            const std::filesystem::path& sysfs = "/sys");
   ThisVoter(const ThisVoter&) = delete;
   ~ThisVoter();
 
@@ -26,7 +28,8 @@ class ThisVoter {
   VoteFiles* votes() const { return votes_.get(); }
 
  private:
-  void claim_folder(const std::filesystem::path& data);
+  // Gives what stands for the folder and the URL in a saved vote, which notes its disk by itself.
+  uint64_t claim_folder(const std::filesystem::path& data, const std::filesystem::path& sysfs);
   void record_end() const;
 
   pb::Voter voter_;
