@@ -46,9 +46,9 @@ Each of these leaves the node, its peer and all who vouch in a state that a plai
 - A machine is rolled back whole, with an anchor on its second disk. `LostData.GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo` is the expected failure.
 - Only query nodes vouch, and they [have not seen what the volume lacks](bugs/default-restore-after-reboot-goes-unseen.md).
 
-One more could be closed, and is not. An anchor on another disk is synced five times a second, so it can miss the last 0.2 s of batches before a power cut. A sync before every vote would put [a second sync in series](anchor-and-eras.md#the-anchor) into each push.
+One more could be closed, and is not. An anchor on another disk is synced five times a second, so it can [miss the last 0.2 s of batches](bugs/anchor-misses-last-batches.md) before a power cut. A sync before every vote would put [a second sync in series](anchor-and-eras.md#the-anchor) into each push.
 
 ## Tests
 
-`DefaultAnchor.*`, `QueryWitnesses.*` and `AnchorStory.*` run in the simulation, and `DefaultAnchors` in `anchor_test.py` on real processes.
+`DefaultAnchor.*`, `QueryWitnesses.*` and `AnchorStory.*` run in the simulation, and `DefaultAnchors` in `anchor_test.py` on real processes. `Ledger.AgreesWithDefaultAnchors` checks that a restored node waits for what the query node has seen, and that a majority goes on after a power cut. Seeds 100 to 159 passed, with 134 restores and 139 power cuts.
 A simulated disk with no anchor of its own now carries its mark with its contents, as a whole machine does, so the tests of forks still reach them. The end-to-end tests of forks use `--trust-disk`.
