@@ -1,6 +1,7 @@
 """Nodes that are set up by file, as the systemd units do it."""
 
 import json
+import re
 import shutil
 import subprocess
 import tempfile
@@ -70,6 +71,15 @@ class Config(ClusterTest):
         wait_for("the store", lambda: get(f"{url}/ready")[0] == 200)
 
 
+def system_calls_in(names):
+    """Expands systemd's groups."""
+    calls = {name for name in names if not name.startswith("@")}
+    for group in set(names) - calls:
+        listing = subprocess.check_output(["systemd-analyze", "syscall-filter", group], text=True)
+        calls |= system_calls_in(re.findall(r"^ +([@\w-]+)$", listing, re.M))
+    return calls
+
+
 class Units(unittest.TestCase):
     @unittest.skipUnless(shutil.which("systemd-analyze"), "there is no systemd here")
     def test_systemd_finds_no_fault(self):
@@ -80,6 +90,21 @@ class Units(unittest.TestCase):
             done = subprocess.run(["systemd-analyze", "verify", copy], capture_output=True, text=True)
             self.assertEqual(done.returncode, 0, done.stderr)
             self.assertNotIn("kestrel", done.stderr)
+
+    @unittest.skipUnless(shutil.which("systemd-analyze"), "there is no systemd here")
+    def test_the_filter_allows_what_a_node_calls(self):
+        root = Path(__file__).parents[2]
+        # The linker's list covers the rare paths too, which a running node would not show.
+        imports = subprocess.check_output(["nm", "--dynamic", "--undefined-only", KESTREL], text=True)
+        names = set(re.findall(r" (\w+?)(?:64)?(?:@.*)?$", imports, re.M))
+        for source in (root / "src").rglob("*.cc"):
+            names |= set(re.findall(r"\bSYS_(\w+)", source.read_text()))
+        # These are system calls only on old architectures.
+        called = (names & system_calls_in(["@known"])) - {"execv", "gethostname", "getpagesize", "syscall"}
+        self.assertIn("sched_setattr", called)
+        unit = (root / "deploy/systemd/kestrel@.service").read_text()
+        allowed = system_calls_in(" ".join(re.findall(r"^SystemCallFilter=(.*)$", unit, re.M)).split())
+        self.assertEqual(called - allowed, set())
 
 
 if __name__ == "__main__":
