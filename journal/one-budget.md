@@ -1,5 +1,7 @@
 # One budget for a query node's memory
 
+[A budget that is charged beforehand](charged-before-taken.md) has since replaced the allowances and the overrun that are described here.
+
 ## The problem
 
 In [the second run at 120 M segments](where-the-time-goes.md#the-second-run), every query node fetched 10 to 13 GB of the map's 14 and wrote that twice. It also took up to 7 GB more than it had planned,

@@ -1,6 +1,6 @@
 # Near slots can take all of a full query node's memory
 
-Status: open, and made smaller. Found by a tester (a model) while testing forecasts.
+Status: fixed by [charging metrics before they are made](../charged-before-taken.md). The rest of this file is from before that. Found by a tester (a model) while testing forecasts.
 
 **Seen.** A node with the budgets of 8.4 GB held 20 M segments, and got 200 matching calls a second with a departure. Its resident memory rose from 4.8 to 9.7 GB, of which it counted 4.2 GB for metrics. That includes the pages of a map of 2.3 GB.
 A node with the budgets of 840 MB held 2 M segments, and got live calls too. Its anonymous memory rose from 433 to between 797 and 903 MiB, though its regions with labels fell from 28 to between 8 and 21, and changed with each snapshot.

@@ -10,7 +10,7 @@
 #include "cluster/launch/launcher.h"
 #include "node/callers_file.h"
 #include "prepare/build_map.h"
-#include "query/staging/label_keeper.h"
+#include "query/staging/memory_account.h"
 #include "store/admin.h"
 
 namespace kestrel::cli::up_command {

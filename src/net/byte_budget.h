@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/memory_budget.h"
 
 namespace kestrel::net {
 
@@ -19,18 +20,24 @@ constexpr Duration kPacePeriod = 2s;
 
 // Bytes that many connections share. Any thread may use it, and its shares may outlive it.
 class ByteBudget {
+  struct Total {
+    size_t limit() const;
+
+    const size_t most;
+    const std::shared_ptr<MemoryBudget> memory;
+    const MemoryBudget::Use use;
+    std::atomic<size_t> taken{0};
+  };
+
  public:
   // One holder's part, which goes back when it is destroyed. It belongs to one thread.
   class Share {
    public:
     // It takes nothing while it holds no more than `free_bytes`.
     explicit Share(const ByteBudget& budget, size_t free_bytes = kFreeBytes)
-        : limit_(budget.limit_), taken_(budget.taken_), free_bytes_(free_bytes) {}
+        : total_(budget.total_), free_bytes_(free_bytes) {}
     Share(Share&& other) noexcept
-        : limit_(other.limit_),
-          taken_(std::move(other.taken_)),
-          free_bytes_(other.free_bytes_),
-          bytes_(std::exchange(other.bytes_, 0)) {}
+        : total_(std::move(other.total_)), free_bytes_(other.free_bytes_), bytes_(std::exchange(other.bytes_, 0)) {}
     ~Share() { set(0); }
 
     // Fails, and changes nothing, if the holder would grow beyond what is left. Those of over 1 MiB leave the last
@@ -41,20 +48,20 @@ class ByteBudget {
 
     bool is_empty() const { return bytes_ == 0; }
     // Whether over half of the whole budget is taken.
-    bool is_crowded() const { return *taken_ > limit_ / 2; }
+    bool is_crowded() const { return total_->taken > total_->limit() / 2; }
 
    private:
-    size_t limit_;
-    std::shared_ptr<std::atomic<size_t>> taken_;
+    std::shared_ptr<Total> total_;
     size_t free_bytes_;
     size_t bytes_ = 0;
   };
 
-  explicit ByteBudget(size_t limit) : limit_(limit) {}
+  // If the node has a budget for all its memory, every share is charged to that too, and the limit may be lower.
+  explicit ByteBudget(size_t limit, std::shared_ptr<MemoryBudget> memory = nullptr, MemoryBudget::Use use = {})
+      : total_(std::make_shared<Total>(limit, std::move(memory), use)) {}
 
  private:
-  const size_t limit_;
-  std::shared_ptr<std::atomic<size_t>> taken_ = std::make_shared<std::atomic<size_t>>(0);
+  std::shared_ptr<Total> total_;
 };
 
 }  // namespace kestrel::net

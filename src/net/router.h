@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "net/exchange.h"
 #include "net/method.h"
 
@@ -54,6 +55,10 @@ class Router {
   // acts on another cluster's request, or gets its reply. Paths that start with one of `exempt` are left alone.
   void keep_to_cluster(const std::shared_ptr<const ClusterId>& own, std::span<const std::string_view> exempt);
 
+  // A server charges its clients' large requests and responses to the budget that the handlers go by. It may be null.
+  void charge_calls_to(std::shared_ptr<MemoryBudget> memory) { memory_ = std::move(memory); }
+  const std::shared_ptr<MemoryBudget>& memory() const { return memory_; }
+
   // A server stops reading from a connection while one of this method's calls on it is overdue. So callers who send
   // more than the handler gets through leave the link free for what the handler needs. A refusal would come too late
   // for that.
@@ -88,6 +93,7 @@ class Router {
 
   Table exact_;
   Table prefixes_;
+  std::shared_ptr<MemoryBudget> memory_;
   std::vector<std::string> paths_{"other"};
 };
 

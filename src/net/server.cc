@@ -243,7 +243,9 @@ Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread
 
 void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
-  parts_->service.router = &router;
+  Service& service = parts_->service;
+  service.router = &router;
+  service.allowances = {service.options.max_receiving_bytes, service.options.max_unsent_bytes, router.memory()};
   parts_->started_listener = parts_->listener;
   parts_->accepting.loop().post([listener = std::move(parts_->listener)] { listener->accept(); });
 }

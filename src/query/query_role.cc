@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "base/memory.h"
 #include "base/priority.h"
 #include "query/metrics/metric_view.h"
 #include "query/regions/region_work.h"
@@ -20,15 +21,16 @@ std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
   return urls;
 }
 
-MetricOptions metric_options(const QueryOptions& options, size_t threads, const cluster::Directory& directory) {
+MetricOptions metric_options(const QueryOptions& options, size_t threads, const std::shared_ptr<MemoryBudget>& budget) {
   constexpr uint64_t kLeastBytes = 256 << 20;
-  const uint64_t memory = directory.self().max_segments() * kBytesForEachSegment;
+  const uint64_t memory = budget->limit();
   const bool is_set = options.metric_bytes != 0;
   return {.credentials = options.credentials,
           .threads = static_cast<int>(threads),
           .budget_bytes = is_set ? options.metric_bytes : std::max(kLeastBytes, memory / 8),
           .most_bytes = is_set ? options.metric_bytes : memory / 2,
-          .kept = options.kept_metrics};
+          .kept = options.kept_metrics,
+          .memory = budget};
 }
 
 tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a replica lacks snapshot {}", id); }
@@ -47,24 +49,26 @@ QueryRole::Worker::Worker(net::Loop& loop, QueryRole& role, const cluster::ViewS
 QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
                      cluster::Directory& directory, const QueryOptions& options)
     : answers_without_lease_(options.answers_without_lease),
-      shelf_(directory.self().max_segments()),
+      budget_(std::make_shared<MemoryBudget>(memory_limit_for(usable_memory_bytes(), directory.self().max_segments()))),
+      shelf_(budget_),
       withdrawn_(router),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
       claims_(feed_thread_.loop(), router, shelf_, directory),
-      metrics_(shelf_, directory, feed_, metric_options(options, server_loops.size(), directory)),
+      metrics_(shelf_, directory, feed_, metric_options(options, server_loops.size(), budget_)),
       lease_thread_("lease", options.credentials),
       lease_(
           lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); },
           options.witnessed, options.witnessed_orders, options.votes),
       stager_(
-          maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
+          maps, feed_, shelf_, static_cast<int>(server_loops.size()), budget_,
           [this, &directory] {
             metrics_.renew();
             tell_staging(directory.self().machine());
             directory.report_now();
           },
           [this](SnapshotId id) { lease_.set_failed(id); }) {
+  router.charge_calls_to(budget_);
   directory.learn_members_from([this] { return lease_.calling_members(); });
   lease_.on_change([this, &directory, told = SnapshotId{0}](const snapshot::Timetable& timetable) mutable {
     shelf_.set_in_service(timetable.current.snapshot);
@@ -247,8 +251,6 @@ void QueryRole::report(const cluster::ClusterView& view, cluster::pb::Report& re
     }
   }
   report_lease(report, now);
-  metrics_.set_room(stager_.room_for_metrics());
-  stager_.leave_room_for(metrics_.bytes_beyond_budget());
   const StagedPtr newest = shelf_.newest();
   if (!newest) return;
   report.set_snapshot(newest->id());

@@ -145,6 +145,7 @@ class QueryRole {
   void report(const cluster::ClusterView& view, cluster::pb::Report& report);
 
   const bool answers_without_lease_;
+  const std::shared_ptr<MemoryBudget> budget_;
   Shelf shelf_;
   LoadMeter meter_;
   client::WithdrawnCalls withdrawn_;

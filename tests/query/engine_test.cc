@@ -196,8 +196,9 @@ std::string without_snapshot(Result<Response> answer) {
 struct MetricNode {
   MetricNode(
       const map::Map& map, FeatureLevel level, uint64_t budget_bytes,
-      const Holds& holds = [](RegionId) { return true; })
-      : keeper(shelf, views, feed, {.budget_bytes = budget_bytes}) {
+      const Holds& holds = [](RegionId) { return true; },
+      std::shared_ptr<MemoryBudget> memory = MemoryBudget::unlimited())
+      : keeper(shelf, views, feed, {.budget_bytes = budget_bytes, .memory = std::move(memory)}) {
     auto snapshot = std::make_shared<snapshot::Snapshot>();
     snapshot->manifest.set_id(7);
     snapshot->manifest.set_version(snapshot::manifest_version(level));
@@ -290,6 +291,39 @@ TEST(Engine, AMetricWhoseRoadsDoNotComeHoldsUpNoOther) {
   EXPECT_TRUE(with_nothing_barred.get());
   EXPECT_TRUE(with_far_roads.get());
   EXPECT_EQ(map.pager()->file().status().faults, 0);
+}
+
+Result<StagedPtr> provided_by(MetricNode& node, std::string_view metric, Duration patience) {
+  const auto view = std::make_shared<std::promise<Result<StagedPtr>>>();
+  node.keeper.provide(node.shelf.newest(), *MetricId::parse(metric), {RegionId{0}}, BootClock::now() + patience,
+                      [view](Result<StagedPtr> got) { view->set_value(std::move(got)); });
+  return view->get_future().get();
+}
+
+TEST(Engine, AMetricThatIsLateIsNoSignOfOverload) {
+  const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
+  const map::Map map =
+      test::in_parts(test::make_map(test::grid_network(10, 3000, 300), {.region_segments = 30'000}), is_cut_off);
+  map.pager()->load(map, RegionId{0});
+  MetricNode node{map, kOwnFeatureLevel, 1 << 30, [](RegionId region) { return region == RegionId{0}; }};
+  *is_cut_off = true;
+  EXPECT_THAT(provided_by(node, "no-toll", 10ms), FailsWith(Code::kDeadlineExceeded, "still being customized"));
+  *is_cut_off = false;
+}
+
+TEST(Engine, MakesNoSlotUntilLabelsHaveLeftItRoom) {
+  const map::Map map = test::make_map(test::grid_network(40, 40));
+  const auto memory = std::make_shared<MemoryBudget>(map.segments().size() * 1000);
+  MetricNode node{map, kOwnFeatureLevel, 1 << 30, [](RegionId) { return true; }, memory};
+  MemoryBudget::Charge labels{memory, MemoryBudget::Use::kLabels};
+  labels.set(memory->limit());
+  const uint64_t share = memory->share(MemoryBudget::Use::kLabels);
+  EXPECT_THAT(provided_by(node, "2027-01-09T08:00Z", net::kPatience), FailsWith(Code::kResourceExhausted, "memory"));
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kMetrics), 0);
+  ASSERT_LT(memory->share(MemoryBudget::Use::kLabels), share);
+  labels.set(memory->share(MemoryBudget::Use::kLabels));
+  EXPECT_TRUE(provided_by(node, "2027-01-09T08:00Z", net::kPatience));
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kMetrics), node.keeper.bytes());
 }
 
 TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
@@ -655,7 +689,13 @@ TEST_F(StreetBatch, ALongOneEndsUnderItsSnapshotThoughAReplicaHasMovedOn) {
 }
 
 TEST_F(Street, AShelfKeepsTheOldestClaimedSnapshotsThatFitUntilTheirClaimsLapse) {
-  Shelf shelf{2ULL * town.map().segments().size()};
+  const Staged one = at_kmh(1, 36);
+  uint64_t bytes = one.costs.top->bytes();
+  for (const auto& region : one.costs.regions) bytes += region->bytes() + region->layout().bytes();
+  const auto memory = std::make_shared<MemoryBudget>(8 * bytes);
+  const uint64_t share = memory->share(MemoryBudget::Use::kKeptSnapshots);
+  memory->set_base(share - 2 * bytes, {});
+  Shelf shelf{memory};
   const Instant now = BootClock::now();
   const auto kept_at = [&](Instant time) {
     shelf.keep_only({}, time);
@@ -668,9 +708,16 @@ TEST_F(Street, AShelfKeepsTheOldestClaimedSnapshotsThatFitUntilTheirClaimsLapse)
   shelf.set_in_service(5);
   EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 3, 5));
   EXPECT_EQ(shelf.choose(0)->id(), 5);
-  shelf.set_short_of_memory(true);
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kKeptSnapshots), 2 * bytes);
+  memory->set_base(share - bytes, {});
   EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 5));
   EXPECT_THAT(kept_at(now + 2s), testing::ElementsAre(5));
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kKeptSnapshots), 0);
+
+  shelf.put(std::make_shared<const Staged>(one));
+  shelf.claim(1, now + 2s);
+  memory->set_base(share, {});
+  EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(5)) << "not even the oldest stays without room";
 }
 
 TEST(Shelf, AFullOneKeepsEveryClaimedSnapshotWhileFewCellsChange) {
@@ -678,7 +725,8 @@ TEST(Shelf, AFullOneKeepsEveryClaimedSnapshotWhileFewCellsChange) {
   const RegionId region{0};
   std::vector speeds(map.segments().size(), map::Speed::from_kmh(36));
   Staged staged = stage(map, 1, [&](SegmentId id) { return speeds[id.value]; });
-  Shelf shelf{map.segments().size()};
+  const auto memory = std::make_shared<MemoryBudget>(staged.costs.regions[region]->bytes());
+  Shelf shelf{memory};
   const Instant now = BootClock::now();
   for (const SnapshotId id : {1, 2, 3}) {
     auto snapshot = std::make_shared<snapshot::Snapshot>();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "overlay/all_costs.h"
+#include "query/staging/memory_account.h"
 #include "query/staging/shelf.h"
 #include "support/maps.h"
 
@@ -11,6 +12,13 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+// A budget in which labels can have so many bytes.
+std::shared_ptr<MemoryBudget> room_for(uint64_t bytes) {
+  const auto budget = std::make_shared<MemoryBudget>(2 * bytes);
+  budget->set_base(budget->share(MemoryBudget::Use::kLabels) - bytes, {});
+  return budget;
+}
 
 class Labelling : public testing::Test {
  protected:
@@ -21,7 +29,7 @@ class Labelling : public testing::Test {
         demand_->add_sample(RegionId{region}, 2, distances);
     }
     overlay::Costs next = costs;
-    demand_ = keeper.label(next, &costs, held_segments, now_ += period);
+    demand_ = keeper.label(next, &costs, now_ += period);
     for (const RegionId region : keeper.chosen()) {
       if (!next.labels[region] && !is_interrupted) keeper.label_region(next, region);
     }
@@ -35,7 +43,6 @@ class Labelling : public testing::Test {
 
   const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
   overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
-  uint64_t held_segments = map.segments().size();
   size_t distances = 0;
   bool is_interrupted = false;
   Duration period = 5s;
@@ -57,7 +64,7 @@ TEST(LabelDemand, CountsTheDistancesOfAMatchingCallAndNotThoseOfALargeTable) {
 }
 
 TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {
-  LabelKeeper keeper{1'000'000};
+  LabelKeeper keeper{MemoryBudget::unlimited()};
   EXPECT_THAT(stage(keeper, {}), IsEmpty());
   EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
   const auto first = costs.labels[RegionId{1}];
@@ -68,18 +75,17 @@ TEST_F(Labelling, FollowsTheCallsAndOutlastsALull) {
 }
 
 TEST_F(Labelling, TakesOnlyMemoryThatIsSpareAndGivesItToTheBusiest) {
-  const uint64_t in_use = map.segments().size() * LabelKeeper::kBytesInUse;
-  LabelKeeper full{in_use / kBytesForEachSegment};
+  LabelKeeper full{room_for(0)};
   stage(full, {});
   EXPECT_THAT(stage(full, {{1, 1000}}), IsEmpty());
 
   const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
-  LabelKeeper tight{(in_use + 3 * one.most_label_bytes()) / kBytesForEachSegment};
+  LabelKeeper tight{room_for(3 * one.most_label_bytes())};
   stage(tight, {});
   EXPECT_THAT(stage(tight, {{1, 100}, {2, 1000}}), ElementsAre(2));
 }
 
-// A node with room for one region's labels and lengths, and a step of the overrun.
+// A node with room for one region's labels and lengths.
 class MeasuredMemory : public Labelling {
  protected:
   MeasuredMemory() {
@@ -87,50 +93,65 @@ class MeasuredMemory : public Labelling {
     stage(keeper, {});
   }
 
-  // After a snapshot in which the node has had `more` than its regions and labels were planned to take.
-  std::string labels_after(uint64_t more, uint64_t more_pages = 0) {
-    const uint64_t pages = held_segments * LabelKeeper::kPageBytes;
-    keeper.note_memory({.limit = memory,
-                        .pages = pages + more_pages,
-                        .own = held_segments * LabelKeeper::kBytesInUse - pages + label_bytes + more,
-                        .labels = label_bytes},
-                       held_segments, now += period);
+  // After a snapshot in which the node's base has been larger by `more`.
+  std::string labels_after(uint64_t more) {
+    budget->set_base(base + more, now += period);
     if (stage(keeper, {{2, 1000}}).empty()) return "none";
-    const overlay::RegionLabels& labels = *costs.labels[RegionId{2}];
-    label_bytes = bytes_of(labels);
-    return has_lengths(labels) ? "lengths" : "labels";
+    return has_lengths(*costs.labels[RegionId{2}]) ? "lengths" : "labels";
   }
 
   const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
-  const uint64_t room = one.bytes() + 2 * (one.most_label_bytes() + one.length_bytes()) + 2 * kBytesForEachSegment;
-  const uint64_t memory = (held_segments * LabelKeeper::kBytesInUse + room) / 400 * 400;
-  LabelKeeper keeper{memory / kBytesForEachSegment};
-  uint64_t label_bytes = 0;
+  const uint64_t room = one.bytes() + 2 * (one.most_label_bytes() + one.length_bytes()) + 800;
+  const std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>(4 * room);
+  const uint64_t base = budget->share(MemoryBudget::Use::kLabels) - room;
+  LabelKeeper keeper{budget};
   Instant now;
 };
 
-TEST_F(MeasuredMemory, LengthsGiveWayFirstAndComeBackOnlyAfterMinutes) {
+TEST_F(MeasuredMemory, LengthsGiveWayFirstAndComeBackOnlyAfterAWhile) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(labels_after(0), "lengths");
   EXPECT_EQ(labels_after(2 * one.length_bytes()), "labels");
-  for (int i = 0; i < 20; ++i) ASSERT_EQ(labels_after(0), "labels");
-  for (int i = 0; i < 10; ++i) labels_after(0);
+  for (int i = 0; i < 9; ++i) ASSERT_EQ(labels_after(0), "labels");
   EXPECT_EQ(labels_after(0), "lengths");
+  EXPECT_EQ(labels_after(room), "none");
 }
 
-TEST_F(MeasuredMemory, LabelsGiveWayOnceAThirdOfThePagesWouldNotFit) {
-  ASSERT_EQ(labels_after(0), "lengths");
-  EXPECT_EQ(labels_after(room), "labels");
-  EXPECT_EQ(labels_after(room + held_segments * LabelKeeper::kPageBytes / 3), "none");
+TEST_F(MeasuredMemory, AMetricGetsTheLabelsMemoryOnlyOnceTheyHaveGone) {
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(labels_after(0), "lengths");
+  const uint64_t in_heaps = 2 * bytes_of(*costs.labels[RegionId{2}]);
+  MemoryBudget::Charge metric{budget, MemoryBudget::Use::kMetrics};
+  EXPECT_FALSE(keeper.must_make_way());
+  EXPECT_FALSE(metric.try_set(room));
+  ASSERT_TRUE(keeper.make_way());
+  EXPECT_THAT(keeper.chosen(), IsEmpty());
+  keeper.note_heaps(in_heaps);
+  EXPECT_FALSE(metric.try_set(room)) << "a call still uses them";
+  keeper.note_heaps(0);
+  EXPECT_TRUE(metric.try_set(room));
 }
 
-TEST_F(MeasuredMemory, TheMarginsOfItsRegionsCountToo) {
-  ASSERT_EQ(labels_after(0), "lengths");
-  EXPECT_EQ(labels_after(0, 2 * room + held_segments * LabelKeeper::kPageBytes), "none");
+TEST(MemoryAccount, TheBaseHasThePagesAndAllThatIsNotCharged) {
+  const MemoryAccount account{.limit = 64'000, .pages = 20'000, .own = 30'000};
+  const auto is_a_little_over = [](uint64_t bytes) {
+    return testing::AllOf(testing::Gt(bytes + 1000), testing::Le(bytes + 2002));
+  };
+  EXPECT_THAT(account.base(0, 0), is_a_little_over(50'000));
+  EXPECT_THAT(account.base(10'000, 100), is_a_little_over(40'000));
+  EXPECT_THAT(account.base(10'000, 200), is_a_little_over(20'000 + 200 * kOwnBytes)) << "regions are on their way";
+}
+
+TEST(MemoryAccount, TheLimitIsNeverMoreThanTheNodeHas) {
+  constexpr uint64_t kGiB = uint64_t{1} << 30;
+  for (const uint64_t segments : {uint64_t{0}, 8 * kGiB / kBytesForEachSegment, UINT64_MAX})
+    EXPECT_EQ(memory_limit_for(8 * kGiB, segments), 8 * kGiB);
+  EXPECT_EQ(memory_limit_for(8 * kGiB, 10'000'000), 4'000'000'000 + (128 << 20));
+  EXPECT_EQ(memory_limit_for(8 * kGiB, 1000), kGiB);
+  EXPECT_EQ(memory_limit_for(kGiB / 2, 1000), kGiB / 2);
 }
 
 TEST_F(Labelling, MakesLabelsThatRepayOnlyPartOfTheirWorkIfItHasThreadsToSpare) {
   const auto labelled_after = [&](int calls, int threads) {
-    LabelKeeper keeper{1'000'000, threads};
+    LabelKeeper keeper{MemoryBudget::unlimited(), threads};
     stage(keeper, {});
     return stage(keeper, {{1, calls}});
   };
@@ -138,13 +159,13 @@ TEST_F(Labelling, MakesLabelsThatRepayOnlyPartOfTheirWorkIfItHasThreadsToSpare) 
   EXPECT_THAT(labelled_after(1, 0), IsEmpty());
   EXPECT_THAT(labelled_after(100, 0), ElementsAre(1));
 
-  LabelKeeper unchanging{1'000'000, 0};
+  LabelKeeper unchanging{MemoryBudget::unlimited(), 0};
   for (int i = 0; i < 3; ++i) stage(unchanging, {});
   EXPECT_THAT(stage(unchanging, {{1, 1}}), ElementsAre(1));
 }
 
 TEST_F(Labelling, HasLengthsOnlyWhileCallsAreMeasured) {
-  LabelKeeper keeper{1'000'000};
+  LabelKeeper keeper{MemoryBudget::unlimited()};
   stage(keeper, {});
   const auto has_lengths_after = [&](int snapshots) {
     for (int i = 0; i < snapshots; ++i) EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
@@ -160,8 +181,8 @@ TEST_F(Labelling, HasLengthsOnlyWhileCallsAreMeasured) {
 
 TEST_F(Labelling, KeepsItsLabelsWhereLengthsDoNotFit) {
   const overlay::LabelLayout one{costs.regions[RegionId{2}]->shared_layout()};
-  const uint64_t room = one.bytes() + 2 * one.most_label_bytes() + 2 * kBytesForEachSegment;
-  LabelKeeper keeper{(map.segments().size() * LabelKeeper::kBytesInUse + room) / kBytesForEachSegment};
+  const uint64_t room = one.bytes() + 2 * one.most_label_bytes() + 800;
+  LabelKeeper keeper{room_for(room)};
   stage(keeper, {});
   distances = 1;
   ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
@@ -175,9 +196,9 @@ TEST_F(Labelling, KeepsItsLabelsWhereLengthsDoNotFit) {
 TEST_F(Labelling, LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse) {
   const overlay::LabelLayout one{costs.regions[RegionId{1}]->shared_layout()};
   const overlay::LabelLayout two{costs.regions[RegionId{2}]->shared_layout()};
-  const uint64_t room = two.bytes() + 2 * two.most_label_bytes() + 2 * kBytesForEachSegment +
+  const uint64_t room = two.bytes() + 2 * two.most_label_bytes() + 800 +
                         std::max(one.bytes() + 2 * one.most_label_bytes(), 2 * two.length_bytes());
-  LabelKeeper keeper{(map.segments().size() * LabelKeeper::kBytesInUse + room) / kBytesForEachSegment};
+  LabelKeeper keeper{room_for(room)};
   stage(keeper, {});
   distances = 1;
   ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
@@ -187,7 +208,7 @@ TEST_F(Labelling, LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse) {
 }
 
 TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
-  LabelKeeper keeper{1'000'000};
+  LabelKeeper keeper{MemoryBudget::unlimited()};
   stage(keeper, {});
   stage(keeper, {{1, 100}});
   is_interrupted = true;
@@ -197,14 +218,14 @@ TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
 }
 
 TEST_F(Labelling, ANodeThatIsLateTakesOnNoMoreLabels) {
-  LabelKeeper keeper{1'000'000};
+  LabelKeeper keeper{MemoryBudget::unlimited()};
   stage(keeper, {});
   period = 10min;
   EXPECT_THAT(stage(keeper, {{1, 100}}), IsEmpty());
 }
 
 TEST_F(Labelling, ALateSnapshotGoesWithoutItsLeastRewardingLabels) {
-  LabelKeeper keeper{1'000'000};
+  LabelKeeper keeper{MemoryBudget::unlimited()};
   stage(keeper, {});
   ASSERT_THAT(stage(keeper, {{1, 100}, {2, 1000}}), ElementsAre(1, 2));
   overlay::Costs next = costs;
@@ -213,40 +234,36 @@ TEST_F(Labelling, ALateSnapshotGoesWithoutItsLeastRewardingLabels) {
     region = overlay::customize(region->shared_layout(), weights, nullptr);
   }
   int begun = 0;
-  keeper.label(next, &costs, map.segments().size(), Instant{} + 15s, [&] { return begun++ > 0; });
+  keeper.label(next, &costs, Instant{} + 15s, [&] { return begun++ > 0; });
   EXPECT_THAT(keeper.chosen(), ElementsAre(RegionId{2}, RegionId{1}));
   EXPECT_THAT(next.labels[RegionId{2}], testing::AllOf(testing::NotNull(), testing::Ne(costs.labels[RegionId{2}])));
   EXPECT_EQ(next.labels[RegionId{1}], nullptr) << "the last ones would give old times";
 }
 
-TEST_F(Labelling, MakesWayForTheNextMap) {
-  const uint64_t held = map.segments().size();
-  LabelKeeper keeper{held * 3 / 2};
+TEST_F(Labelling, MakesWayAtOnceWithTheLeastRewardingLabels) {
+  const auto budget = std::make_shared<MemoryBudget>(map.segments().size() * 1000);
+  LabelKeeper keeper{budget};
   stage(keeper, {});
-  ASSERT_THAT(stage(keeper, {{1, 1000}}), ElementsAre(1));
-  EXPECT_FALSE(keeper.make_way_for(held));
-  const std::weak_ptr labels = costs.labels[RegionId{1}];
+  for (int i = 0; i < 2; ++i) ASSERT_THAT(stage(keeper, {{1, 100}, {2, 1000}}), ElementsAre(1, 2));
+  keeper.note_heaps(0);
+  EXPECT_FALSE(keeper.make_way());
+  const std::weak_ptr idle = costs.labels[RegionId{1}], busy = costs.labels[RegionId{2}];
   Shelf shelf;
   shelf.put(std::make_shared<const Staged>(std::make_shared<const snapshot::Snapshot>(), std::move(costs)));
+  const uint64_t share = budget->share(MemoryBudget::Use::kLabels), held = budget->held(MemoryBudget::Use::kLabels);
+  const auto makes_way_with = [&](uint64_t left) {
+    budget->set_base(share - left, {});
+    const bool has_made_way = keeper.make_way();
+    shelf.keep_only_labels_of(keeper.map_id(), keeper.chosen());
+    return has_made_way;
+  };
 
-  ASSERT_TRUE(keeper.make_way_for(2 * held));
-  shelf.drop_labels();
-  EXPECT_TRUE(labels.expired());
+  EXPECT_FALSE(makes_way_with(held - 1)) << "that can wait for the next snapshot";
+  EXPECT_TRUE(makes_way_with(held - budget->limit() / 32 - 1));
+  EXPECT_TRUE(idle.expired() && !busy.expired());
+  EXPECT_TRUE(makes_way_with(0));
+  EXPECT_TRUE(busy.expired());
   EXPECT_TRUE(shelf.newest()->holds(RegionId{1}));
-}
-
-TEST_F(Labelling, AFewMoreSegmentsCostOnlyTheLeastRewardingLabels) {
-  const uint64_t held = map.segments().size();
-  LabelKeeper keeper{2 * held};
-  stage(keeper, {});
-  ASSERT_THAT(stage(keeper, {{1, 100}, {2, 1000}}), ElementsAre(1, 2));
-  const uint64_t label_bytes = bytes_of(*costs.labels[RegionId{1}]) + bytes_of(*costs.labels[RegionId{2}]);
-  // That leaves nine tenths of the room for two snapshots' labels.
-  const uint64_t more = (2 * held * kBytesForEachSegment - label_bytes * 18 / 10) / LabelKeeper::kBytesInUse;
-  EXPECT_FALSE(keeper.make_way_for(more));
-  overlay::Costs next = costs;
-  keeper.label(next, &costs, more, Instant{} + 10s);
-  EXPECT_THAT(keeper.chosen(), ElementsAre(RegionId{2}));
 }
 
 TEST_F(Labelling, TheShelfCountsEachSecondLayoutThatNewBarriersNeed) {

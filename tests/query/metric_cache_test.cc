@@ -42,7 +42,8 @@ struct MetricCacheTest : testing::Test {
 
   map::Map map = grid_at(10, 45);
   Staged live;
-  MetricCache cache{3 * kPartBytes + kPartBytes / 2};
+  const std::shared_ptr<MemoryBudget> memory = std::make_shared<MemoryBudget>(10 * kPartBytes);
+  MetricCache cache{3 * kPartBytes + kPartBytes / 2, 0, {}, memory};
   Instant now = BootClock::now();
 };
 
@@ -68,13 +69,29 @@ TEST_F(MetricCacheTest, ATourOfManyDaysLeavesOneDayOfItsSlotsHoweverLargeTheBudg
   EXPECT_EQ(roomy.bytes_alive(), 148 * kPartBytes);
 }
 
-TEST(MetricCache, FavouredMetricsGoBeyondTheBudgetOnlyIntoRoomThatTheRegionsLeave) {
-  const MetricId kept = *MetricId::parse("no-toll");
-  MetricCache cache{100, 400, {kept}};
-  for (const auto [room, limit] : {std::pair{1000, 400}, {250, 250}, {0, 100}}) {
-    cache.set_room(room);
+TEST(MetricCache, NoMetricGoesBeyondItsShareOfMemory) {
+  const MetricId kept = *MetricId::parse("no-toll"), other = *MetricId::parse("no-ferry");
+  const auto memory = std::make_shared<MemoryBudget>(800);
+  const MetricCache cache{100, 400, {kept}, memory};
+  for (const auto& [base, limit] : {std::pair{0, 400}, {500, 250}, {800, 50}}) {
+    memory->set_base(base, {});
     EXPECT_EQ(cache.limit_for(kept), limit);
+    EXPECT_EQ(cache.limit_for(other), std::min(limit, 100));
   }
+}
+
+TEST_F(MetricCacheTest, PartsInSteadyUseGoWhenTheNodeNeedsItsMemory) {
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(live));
+  for (int slot = 0; slot < 3; ++slot) add(slot)->note_use(now + 2s);
+  MetricPartPtr of_call = cache.part(live, key_of(0));
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kMetrics), 3 * kPartBytes);
+  memory->set_base(memory->share(MemoryBudget::Use::kMetrics) - kPartBytes, now);
+  cache.tidy(shelf, now + 2s);
+  EXPECT_TRUE(!has(0) && !has(1) && has(2));
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kMetrics), 2 * kPartBytes);
+  of_call = nullptr;
+  EXPECT_EQ(memory->held(MemoryBudget::Use::kMetrics), kPartBytes);
 }
 
 TEST_F(MetricCacheTest, ADroppedPartTakesRoomUntilItsCallHasEnded) {

@@ -26,20 +26,26 @@ bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& 
 
 }  // namespace
 
+void MetricCache::Alive::change(uint64_t from, uint64_t to) {
+  bytes += to - from;  // It wraps round where they shrink.
+  if (to > from) memory->take(MemoryBudget::Use::kMetrics, to - from);
+  if (to < from) memory->give_back(MemoryBudget::Use::kMetrics, from - to);
+}
+
 StagedPtr MetricCache::counted(std::unique_ptr<Staged> view, size_t bytes) {
-  *bytes_alive_ += bytes;
-  return {view.release(), [alive = bytes_alive_, bytes](const Staged* ended) {
+  alive_->change(0, bytes);
+  return {view.release(), [alive = alive_, bytes](const Staged* ended) {
             delete ended;
-            *alive -= bytes;
+            alive->change(bytes, 0);
           }};
 }
 
 MetricPartPtr MetricCache::counted(std::unique_ptr<MetricPart> part, size_t bytes) {
-  *bytes_alive_ += part->bytes_counted = bytes;
-  return {part.release(), [alive = bytes_alive_](const MetricPart* ended) {
+  alive_->change(0, part->bytes_counted = bytes);
+  return {part.release(), [alive = alive_](const MetricPart* ended) {
             const size_t bytes_counted = ended->bytes_counted;
             delete ended;
-            *alive -= bytes_counted;
+            alive->change(bytes_counted, 0);
           }};
 }
 
@@ -50,14 +56,17 @@ bool MetricCache::is_favoured(const MetricId& metric) const {
 }
 
 uint64_t MetricCache::limit_for(const MetricId& metric) const {
-  const uint64_t most = std::clamp(room_bytes_.load(), budget_bytes_, most_bytes_);
-  if (is_favoured(metric)) return most;
+  return std::min(cap_for(metric), alive_->memory->share(MemoryBudget::Use::kMetrics));
+}
+
+uint64_t MetricCache::cap_for(const MetricId& metric) const {
+  if (is_favoured(metric)) return most_bytes_;
   uint64_t limit = budget_bytes_;
   for (const auto& [key, entry] : entries_) {
     if (!is_favoured(key.metric)) continue;
     for (const MetricPartPtr& part : entry.parts) limit += part->bytes_counted;
   }
-  return std::min(limit, most);
+  return std::min(limit, most_bytes_);
 }
 
 void MetricCache::drop_views_if(const auto& is_unwanted) {
@@ -67,6 +76,25 @@ void MetricCache::drop_views_if(const auto& is_unwanted) {
     const bool goes = is_unwanted(*staged);
     const std::scoped_lock lock{mutex_};
     view = goes ? views_.erase(view) : std::next(view);
+  }
+}
+
+void MetricCache::drop(std::map<Key, Entry>::iterator entry) {
+  const Key key = entry->first;
+  entries_.erase(entry);
+  drop_views_if([&](const Staged& view) {
+    return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
+  });
+}
+
+void MetricCache::keep_to_share() {
+  while (!entries_.empty() && bytes_kept() > alive_->memory->share(MemoryBudget::Use::kMetrics)) {
+    const auto least = std::ranges::min_element(entries_, {}, [&](const auto& one) {
+      return std::tuple{pinned_.contains(one.first), kept_.contains(one.first.metric), is_favoured(one.first.metric),
+                        one.second.rank()};
+    });
+    if (pinned_.contains(least->first)) return;
+    drop(least);
   }
 }
 
@@ -195,14 +223,11 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
                         entry.used() > now - kLatelyForSlot);
     return stays ? Instant::max() : entry.rank();
   };
-  const auto drop = [&](auto least) {
+  const auto drop_and_salvage = [&](auto least) {
     const Key key = least->first;
     if (salvage != nullptr && key.region == spared.region && key.metric.slot && spared.metric.slot)
       *salvage = least->second.parts.back()->costs;
-    entries_.erase(least);
-    drop_views_if([&](const Staged& view) {
-      return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
-    });
+    drop(least);
   };
   auto used_once = entries_ | std::views::filter([&](const auto& one) {
                      return one.first.region == spared.region && one.first.metric.slot &&
@@ -210,11 +235,11 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
                             rank(one) != Instant::max();
                    });
   if (std::cmp_greater_equal(std::ranges::distance(used_once), kMostSlotsUsedOnce))
-    drop(std::ranges::min_element(used_once, {}, rank).base());
+    drop_and_salvage(std::ranges::min_element(used_once, {}, rank).base());
   while (bytes_kept() + bytes > limit_for(spared.metric) && entries_.size() > entries_.count(spared)) {
     const auto least = std::ranges::min_element(entries_, {}, rank);
     if (rank(*least) == Instant::max()) return Room::kNone;
-    drop(least);
+    drop_and_salvage(least);
   }
   const bool has_room = bytes_alive() + bytes <= limit_for(spared.metric) || bytes_alive() == bytes_kept();
   return has_room ? Room::kNow : Room::kOnceCallsHaveEnded;
@@ -256,7 +281,7 @@ bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> 
   });
   for (const MetricPartPtr& part : entry.parts) {
     if (std::ranges::count(entry.parts, part->earlier.lock()) == 0)
-      *bytes_alive_ += part->bytes - std::exchange(part->bytes_counted, part->bytes);
+      alive_->change(std::exchange(part->bytes_counted, part->bytes), part->bytes);
   }
   // Old costs would keep alive the live cells that they share, which no budget counts. But plans take long to make.
   if (entry.parts.empty() && newest->layout &&
@@ -283,6 +308,7 @@ void MetricCache::tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead) 
     }
     return false;
   });
+  keep_to_share();
   if (entries_.empty() && blank_top_.use_count() == 1) {
     blank_top_ = nullptr;
     floors_.clear();

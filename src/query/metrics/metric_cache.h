@@ -9,7 +9,7 @@
 namespace kestrel::query {
 
 // The parts that a node keeps, within a budget of bytes, and the *views* that are made of them: a Staged for one
-// snapshot and one metric. Only find(), set_room() and bytes_alive() may be called from any thread.
+// snapshot and one metric. Only find() and bytes_alive() may be called from any thread.
 class MetricCache {
  public:
   struct Key {
@@ -21,18 +21,22 @@ class MetricCache {
 
   // *Favoured* metrics are those that matching calls go by: the `kept` ones, which are never dropped, and the slots
   // that start within the hour. They may take the cache up to `most_bytes`, while the others have `budget_bytes`.
-  explicit MetricCache(uint64_t budget_bytes, uint64_t most_bytes = 0, std::set<MetricId> kept = {})
-      : budget_bytes_(budget_bytes), most_bytes_(std::max(budget_bytes, most_bytes)), kept_(std::move(kept)) {}
-
-  // Favoured metrics take the cache beyond `budget_bytes` only as far as this, which the node's regions leave.
-  void set_room(uint64_t bytes) { room_bytes_ = bytes; }
+  // Neither may go beyond the metrics' share of `memory`, to which they are charged.
+  explicit MetricCache(uint64_t budget_bytes, uint64_t most_bytes = 0, std::set<MetricId> kept = {},
+                       std::shared_ptr<MemoryBudget> memory = MemoryBudget::unlimited())
+      : budget_bytes_(budget_bytes),
+        most_bytes_(std::max(budget_bytes, most_bytes)),
+        kept_(std::move(kept)),
+        alive_(std::make_shared<Alive>(std::move(memory))) {}
 
   // Null if there is none.
   StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
   // Returns the bytes of all parts and views, including those that only calls still hold.
-  uint64_t bytes_alive() const { return *bytes_alive_; }
+  uint64_t bytes_alive() const { return alive_->bytes; }
   // The most that the cache may have in all, with a further part of that metric.
   uint64_t limit_for(const MetricId& metric) const;
+  // The same if the node had memory to spare.
+  uint64_t cap_for(const MetricId& metric) const;
 
   // Null unless it serves that snapshot, with its costs if the region is held.
   MetricPartPtr part(const Staged& live, const Key& key) const;
@@ -58,6 +62,7 @@ class MetricCache {
   // others have beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
   bool drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now);
   // Drops what has long been idle, and what no snapshot on the shelf can use, nor one that is `ahead` of them.
+  // If the metrics' share of memory has shrunk, the least useful parts go too, even if they are in use.
   void tidy(const Shelf& shelf, Instant now, const StagedPtr& ahead = nullptr);
   // The regions of each metric that calls keep coming back to.
   std::map<MetricId, std::vector<RegionId>> in_demand(Instant now) const;
@@ -81,6 +86,14 @@ class MetricCache {
     size_t bytes = 0;
   };
 
+  // Parts and views may outlive the cache, and end on any thread.
+  struct Alive {
+    void change(uint64_t from, uint64_t to);
+
+    const std::shared_ptr<MemoryBudget> memory;
+    std::atomic<uint64_t> bytes{0};
+  };
+
   bool is_favoured(const MetricId& metric) const;
   uint64_t bytes_kept() const;
   // Returns the bytes of the key's last part if that has no costs, since the next part replaces it, and otherwise 0.
@@ -90,17 +103,18 @@ class MetricCache {
   // These count it in bytes_alive() while it lasts.
   StagedPtr counted(std::unique_ptr<Staged> view, size_t bytes);
   MetricPartPtr counted(std::unique_ptr<MetricPart> part, size_t bytes);
+  void drop(std::map<Key, Entry>::iterator entry);
+  void keep_to_share();
   void drop_views_if(const auto& is_unwanted);
   const overlay::Borders& floors_for(const Staged& live);
   const std::shared_ptr<const overlay::TopCosts>& nearest_top(const MetricId& metric) const;
 
   const uint64_t budget_bytes_;
   const uint64_t most_bytes_;
-  std::atomic<uint64_t> room_bytes_{UINT64_MAX};
   const std::set<MetricId> kept_;
   // This is when the newest seal was made, as of the last time that the cache was tidied.
   int64_t unix_ms_ = 0;
-  const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);
+  const std::shared_ptr<Alive> alive_;
   std::map<Key, Entry> entries_;
   std::multiset<Key> pinned_;
   // For one map, whose top overlay with only these is `blank_top_`.

@@ -22,6 +22,7 @@ namespace {
 constexpr int kMostLanes = 8;
 // A further metric would wait for longer than its caller does.
 constexpr size_t kMostWaitingMetrics = 16;
+constexpr size_t kMostUnfinishedBytes = size_t{256} << 20;
 constexpr Duration kRoomPause = 5ms;
 // The calls that hold dropped parts may themselves be waiting, here or on another node.
 constexpr Duration kLongestWaitForRoom = 1s;
@@ -48,7 +49,8 @@ tl::unexpected<Error> too_busy() {
 }
 
 tl::unexpected<Error> too_full() {
-  return tl::unexpected{Error{Code::kResourceExhausted, "the metrics in use fill this node's --metric-memory", 1s}};
+  return tl::unexpected{
+      Error{Code::kResourceExhausted, "the metrics in use fill this node's memory for them (--metric-memory)", 1s}};
 }
 
 tl::unexpected<Error> too_wide() {
@@ -69,6 +71,10 @@ StagedPtr with_next_forecasts(const Staged& newest) {
 
 }  // namespace
 
+tl::unexpected<Error> metric_is_late() {
+  return error(Code::kDeadlineExceeded, "its metric is still being customized; try again");
+}
+
 Duration hold_up_for_kept(const snapshot::Snapshot& in_service, Instant now) {
   const Instant switched = now + kLongestHoldUpForKept + timers::kRenewalPeriod + timers::kLease;
   for (const RegionId region : in_service.overdue.ids()) {
@@ -85,7 +91,9 @@ class MetricKeeper::Workshop {
       : shelf_(shelf),
         blobs_(shelf, feed),
         kept_(options.kept),
-        cache_(options.budget_bytes, options.most_bytes, options.kept),
+        memory_(options.memory),
+        reserved_(memory_, MemoryBudget::Use::kMetrics),
+        cache_(options.budget_bytes, options.most_bytes, options.kept, options.memory),
         all_(options.threads),
         few_((options.threads + 3) / 4),
         background_((options.threads + 3) / 4),
@@ -125,7 +133,6 @@ class MetricKeeper::Workshop {
 
   MetricBlobs& blobs() { return blobs_; }
   const MetricCache& cache() const { return cache_; }
-  void set_room(uint64_t bytes) { cache_.set_room(bytes); }
   bool keeps_metrics() const { return !kept_.empty(); }
   // A node that has served one map stays ready through a switch, as a few calls that wait do less harm than no node.
   bool has_kept_metrics(Home home) const {
@@ -190,7 +197,7 @@ class MetricKeeper::Workshop {
       bytes += kept ? kept->bytes : cache_.order_for(wish.live, {wish.metric, region}).likely_bytes();
       ++held;
     }
-    return wish.metric.slot && held > 1 && bytes > cache_.limit_for(wish.metric);
+    return wish.metric.slot && held > 1 && bytes > cache_.cap_for(wish.metric);
   }
 
   // Ends by the wish's deadline, and leaves nothing in the queue that no other wish waits for.
@@ -203,7 +210,7 @@ class MetricKeeper::Workshop {
     for (const RegionId region : wish.regions) coming.push_back(part_for(wish, region));
     work_off_queue();
     const auto give_up = [coming] {
-      for (const ComingPart& part : coming) part.set(too_busy());
+      for (const ComingPart& part : coming) part.set(metric_is_late());
     };
     const net::TimerId timer = scope_.after(wish.deadline - scope_.now(), give_up);
     Result<Parts> parts = Parts(wish.live->costs.regions.size());
@@ -225,7 +232,7 @@ class MetricKeeper::Workshop {
     std::erase_if(waiting_, [this](const auto& one) {
       const bool is_unwanted =
           !one.second.is_being_made && std::ranges::all_of(one.second.outcomes, &ComingPart::ready);
-      if (is_unwanted) finish(one.first, too_busy());
+      if (is_unwanted) finish(one.first, metric_is_late());
       return is_unwanted;
     });
   }
@@ -315,7 +322,7 @@ class MetricKeeper::Workshop {
     const bool may_displace = waiting.is_for_call || (cache_.is_worth_room(key, now) && !can_wait);
     if (!may_displace && cache_.bytes_alive() + bytes > cache_.limit_for(key.metric)) return MetricCache::Room::kNone;
     if (is_making_parts()) {
-      for (const Lane& lane : lanes_) bytes += lane.reserved_bytes;
+      bytes += reserved_.bytes();
       // Nothing is dropped for a guess, as the parts that are being made may well take less.
       const bool has_room = cache_.bytes_alive() + bytes <= cache_.limit_for(key.metric);
       return has_room ? MetricCache::Room::kNow : MetricCache::Room::kOnceCallsHaveEnded;
@@ -324,6 +331,13 @@ class MetricKeeper::Workshop {
     const bool tries_again =
         room == MetricCache::Room::kNone && waiting.is_for_call && cache_.drop_doubles(bytes, key, waiting.live, now);
     return tries_again ? cache_.make_room(bytes, key, now, &salvage) : room;
+  }
+
+  // Labels that stand in the way go within moments, and their memory is free once the calls that use them have ended.
+  MetricCache::Room reserve(uint64_t bytes) {
+    using enum MetricCache::Room;
+    if (reserved_.try_set(reserved_.bytes() + bytes)) return kNow;
+    return bytes > memory_->share(MemoryBudget::Use::kMetrics) ? kNone : kOnceCallsHaveEnded;
   }
 
   bool is_making_parts() const { return std::ranges::any_of(lanes_, &Lane::is_busy); }
@@ -357,7 +371,9 @@ class MetricKeeper::Workshop {
       if (lane == lanes_.end() || next == waiting_.end()) return lacks_room_since_.reset();
       const Version version = next->first;
       std::shared_ptr<const overlay::RegionCosts> salvage;
-      const MetricCache::Room room = make_room(std::get<Key>(version), next->second, salvage);
+      MetricCache::Room room = make_room(std::get<Key>(version), next->second, salvage);
+      PartOrder order = cache_.order_for(next->second.live, std::get<Key>(version));
+      if (room == kNow) room = reserve(order.likely_bytes());
       if (room == kOnceCallsHaveEnded && (is_making_parts() || waits_for_room())) return;
       if (room != kNow) {
         waiting_.erase(next);
@@ -365,7 +381,6 @@ class MetricKeeper::Workshop {
         continue;
       }
       lacks_room_since_.reset();
-      PartOrder order = cache_.order_for(next->second.live, std::get<Key>(version));
       order.to_overwrite = std::move(salvage);
       order.surveys = surveys_of(*lane, order.live->costs.map());
       next->second.is_being_made = true;
@@ -407,7 +422,7 @@ class MetricKeeper::Workshop {
     Result<std::unique_ptr<MetricPart>> part = co_await outcome;
     if (!part || !*part || lane.surveys->are_large()) lane.surveys = nullptr;
     if (std::exchange(lane.arena, nullptr) != &background_) note_work_since(start);
-    lane.reserved_bytes = 0;
+    reserved_.set(reserved_.bytes() - std::exchange(lane.reserved_bytes, 0));
     Waiting& waiting = waiting_.at(version);
     if (part && !*part) {
       put_back(waiting);
@@ -531,6 +546,9 @@ class MetricKeeper::Workshop {
   const Shelf& shelf_;
   MetricBlobs blobs_;
   const std::set<MetricId> kept_;
+  const std::shared_ptr<MemoryBudget> memory_;
+  // This is what the parts that are being made are likely to take.
+  MemoryBudget::Charge reserved_;
   MetricCache cache_;
   // See with_next_forecasts.
   StagedPtr ahead_;
@@ -560,8 +578,8 @@ class MetricKeeper::Workshop {
 MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
                            const MetricOptions& options)
     : shelf_(shelf),
-      budget_bytes_(options.budget_bytes),
-      workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
+      workshop_(std::make_unique<Workshop>(shelf, views, feed, options)),
+      unfinished_answers_(kMostUnfinishedBytes, options.memory, MemoryBudget::Use::kAnswers) {}
 
 MetricKeeper::~MetricKeeper() = default;
 
@@ -595,8 +613,6 @@ void MetricKeeper::renew() {
 }
 
 bool MetricKeeper::has_kept_metrics(Home region) const { return workshop_->has_kept_metrics(region); }
-
-void MetricKeeper::set_room(uint64_t bytes) { workshop_->set_room(bytes); }
 
 uint64_t MetricKeeper::bytes() const { return workshop_->cache().bytes_alive(); }
 

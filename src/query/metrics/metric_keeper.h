@@ -21,7 +21,12 @@ struct MetricOptions {
   uint64_t most_bytes = 0;
   // These are made for every held region and every snapshot, before any call asks. None has a slot.
   std::set<MetricId> kept;
+  // Metrics and unfinished answers are charged to this.
+  std::shared_ptr<MemoryBudget> memory = MemoryBudget::unlimited();
 };
+
+// What a call gets if its deadline comes before its metric.
+tl::unexpected<Error> metric_is_late();
 
 // For how long kept metrics may put a switch off. A closure that the snapshot in service lacks goes before them.
 Duration hold_up_for_kept(const snapshot::Snapshot& in_service, Instant now);
@@ -52,20 +57,15 @@ class MetricKeeper {
   // Whether the kept metrics have been made once for a held region, or could not be.
   bool has_kept_metrics(Home region) const;
 
-  // Passes the limit on to MetricCache::set_room.
-  void set_room(uint64_t bytes);
   uint64_t bytes() const;
-  // What the favoured metrics have taken beyond `budget_bytes`.
-  uint64_t bytes_beyond_budget() const { return std::max(bytes(), budget_bytes_) - budget_bytes_; }
   // This budget bounds the answers that calls hold while they wait for a further slot.
   const net::ByteBudget& unfinished_answers() const { return unfinished_answers_; }
 
  private:
   class Workshop;
   const Shelf& shelf_;
-  const uint64_t budget_bytes_;
   std::unique_ptr<Workshop> workshop_;
-  net::ByteBudget unfinished_answers_{size_t{256} << 20};
+  net::ByteBudget unfinished_answers_;
 };
 
 }  // namespace kestrel::query

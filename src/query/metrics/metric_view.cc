@@ -33,9 +33,7 @@ net::Task<Result<>> MetricView::make_ready(Instant deadline) {
                           [&loop = scope.loop(), accept](Result<StagedPtr> view) {
                             loop.post([accept = accept, view = std::move(view)]() mutable { accept(std::move(view)); });
                           });
-  const net::TimerId timer = scope.after(deadline - scope.now(), [provided] {
-    provided.set(error(Code::kDeadlineExceeded, "its metric is still being customized; try again"));
-  });
+  const net::TimerId timer = scope.after(deadline - scope.now(), [provided] { provided.set(metric_is_late()); });
   Result<StagedPtr> view = co_await provided;
   scope.cancel(timer);
   if (!view) co_return error_of(view);

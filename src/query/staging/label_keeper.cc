@@ -26,9 +26,9 @@ constexpr Duration kGainMemory = 20s;
 // A snapshot that is staged again for other regions is no new sample.
 constexpr Duration kShortestSample = 1s;
 
-// One part in so many of the held pages is seldom read: the margins round regions, and the OSM nodes.
-constexpr uint64_t kColdPartOfPages = 3;
-constexpr uint64_t kStepsOfOverrun = 64;
+// Labels that are over their share by less than this part of all memory wait for the next snapshot, in which lengths
+// can go in their place.
+constexpr uint64_t kPartThatMayWait = 32;
 
 uint64_t less(uint64_t bytes, uint64_t by) { return bytes - std::min(by, bytes); }
 
@@ -37,49 +37,55 @@ uint64_t room_for(const overlay::LabelLayout& layout, size_t label_bytes) { retu
 
 }  // namespace
 
-uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
-  return less(max_segments_ * kBytesForEachSegment, held_segments * kBytesInUse);
-}
-
-uint64_t LabelKeeper::room_for_metrics(uint64_t held_segments) const {
-  return less(max_segments_ * kBytesForEachSegment, held_segments * (kBytesInUse - kPageBytes / kColdPartOfPages));
-}
-
 uint64_t LabelKeeper::planned_bytes() const {
   uint64_t bytes = 0;
   for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
   return bytes;
 }
 
-void LabelKeeper::note_memory(const MemoryAccount& account, uint64_t held_segments, Instant now) {
-  const uint64_t memory = max_segments_ * kBytesForEachSegment;
-  const uint64_t for_labels = std::min(planned_for_labels_.note(planned_bytes(), now), account.labels + account.idle);
-  const uint64_t for_regions = planned_for_regions_.note(held_segments * kBytesInUse, now);
-  const uint64_t overrun = less(account.own + account.pages + memory, for_labels + for_regions + account.limit);
-  const uint64_t step = memory / kStepsOfOverrun + 1;
-  overrun_.note((overrun + step - 1) / step * step, now);
-  page_bytes_ = account.pages;
-}
-
-bool LabelKeeper::make_way_for(uint64_t held_segments) {
+bool LabelKeeper::try_charge() {
+  const std::scoped_lock lock{mutex_};
   const uint64_t bytes = planned_bytes();
-  // For the few seconds until label() chooses fewer, the pages of the map can give way.
-  if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments) * 3 / 2)
-    return false;
-  for (Region& region : regions_) region.layout = nullptr;
+  if (bytes > charge_.bytes() && !charge_.try_set(bytes)) return false;
+  planned_bytes_ = bytes;
+  layout_bytes_ = 0;
+  for (const Region& region : regions_) layout_bytes_ += region.layout ? region.layout->bytes() : 0;
   return true;
 }
 
-std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
-                                                uint64_t held_segments, Instant now,
+uint64_t LabelKeeper::note_heaps(uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  const uint64_t in_memory = std::min(bytes + layout_bytes_, charge_.bytes());
+  charge_.set(std::max(planned_bytes_, in_memory));
+  return in_memory;
+}
+
+bool LabelKeeper::must_make_way() const {
+  const std::scoped_lock lock{mutex_};
+  return planned_bytes_ > memory_->share(MemoryBudget::Use::kLabels) + memory_->limit() / kPartThatMayWait;
+}
+
+bool LabelKeeper::make_way() {
+  if (!must_make_way()) return false;
+  do {
+    for (; !chosen_.empty() && planned_bytes() > memory_->share(MemoryBudget::Use::kLabels); chosen_.pop_back())
+      regions_[chosen_.back()].layout = nullptr;
+  } while (!try_charge() && !chosen_.empty());
+  spdlog::info("regions with labels: {}, as others need the memory", chosen_.size());
+  return true;
+}
+
+std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last, Instant now,
                                                 const std::function<bool()>& is_late, Duration rest) {
   weigh_calls(costs.map(), now, timers::kSnapshotPeriod + rest);
   for (const RegionId id : regions_.ids()) {
     int& still_for = regions_[id].still_for;
     still_for = last != nullptr && last->regions[id] == costs.regions[id] ? std::min(still_for + 1, kStill) : 0;
   }
-  const uint64_t cold_bytes = std::min(overrun_.value(), page_bytes_ / kColdPartOfPages);
-  chosen_ = choose(costs, less(spare_bytes(held_segments), overrun_.value() - cold_bytes), cold_bytes);
+  // The charge fails only if another use has grown meanwhile.
+  do {
+    chosen_ = choose(costs, memory_->share(MemoryBudget::Use::kLabels));
+  } while (!try_charge());
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   for (const RegionId id : chosen_) {
     if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;
@@ -108,6 +114,7 @@ void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay
 void LabelKeeper::weigh_calls(const map::Map& map, Instant now, Duration period) {
   if (std::exchange(map_id_, map.id()) != map.id()) {
     regions_.assign(map.regions().size(), {});
+    chosen_.clear();
     demand_ = std::make_shared<LabelDemand>(regions_.size());
   }
   if (now - weighed_ < kShortestSample) return;
@@ -168,7 +175,7 @@ std::vector<RegionId> LabelKeeper::mark_demand(const overlay::Costs& costs) {
   return order;
 }
 
-std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes, uint64_t not_for_lengths) {
+std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes) {
   const std::vector<RegionId> order = mark_demand(costs);
   const auto is_in_demand = [&](RegionId id) { return regions_[id].is_in_demand && !regions_[id].is_unfit; };
 
@@ -186,8 +193,7 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
     Region& region = regions_[id];
     for_later_labels -= kept_for[id];
     const bool is_wanted = is_in_demand(id) && region.bytes.value_or(0) < left_bytes;
-    if (is_wanted)
-      region.lay_out(costs.regions[id]->shared_layout(), less(left_bytes, for_later_labels + not_for_lengths));
+    if (is_wanted) region.lay_out(costs.regions[id]->shared_layout(), less(left_bytes, for_later_labels));
     if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
       without_room += is_in_demand(id);
       region.layout = nullptr;

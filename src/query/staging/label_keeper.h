@@ -2,17 +2,14 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <optional>
 
 #include "base/clock.h"
+#include "base/memory_budget.h"
 #include "overlay/labels.h"
-#include "query/staging/memory_account.h"
-#include "query/staging/recent_peak.h"
 
 namespace kestrel::query {
-
-// A held segment takes 160 to 200, and up to 300 during a map switch. The rest is for the pages of the map.
-constexpr uint64_t kBytesForEachSegment = 400;
 
 // How much time labels would save in each region of one map, added up over its calls. Any thread may add.
 class LabelDemand {
@@ -48,34 +45,27 @@ class LabelDemand {
 };
 
 // Decides which regions get block labels, and makes them: those whose calls repay the work, and a few more while
-// that is cheap, the most rewarding first and as far as the node's memory goes. Use it from one thread at a time.
+// that is cheap, the most rewarding first and as far as their share of memory goes. Use it from one thread at a time.
 class LabelKeeper {
  public:
-  // What a held segment takes on a continent. Labels may have the rest, less what the node is found to take beyond.
-  static constexpr uint64_t kBytesInUse = 340;
-  // The part of that which is for the pages of its map and of the roads round its region.
-  static constexpr uint64_t kPageBytes = 150;
-
-  // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
   // `threads` are those that answer calls.
-  explicit LabelKeeper(uint64_t max_segments, int threads = 1) : max_segments_(max_segments), threads_(threads) {}
+  explicit LabelKeeper(const std::shared_ptr<MemoryBudget>& memory, int threads = 1)
+      : memory_(memory), threads_(threads), charge_(memory, MemoryBudget::Use::kLabels) {}
 
-  // Takes a measurement from the end of a staging. Lengths give way to all that it shows beyond the plan, and labels
-  // once a third of the pages would not fit either.
-  void note_memory(const MemoryAccount& account, uint64_t held_segments, Instant now);
-  // What other metrics can have if labels have nothing. Any thread may call this.
-  uint64_t room_for_metrics(uint64_t held_segments) const;
-
-  // Returns true, and starts again with none, if the labels are far from fitting beside so many held segments. The
-  // caller then drops those that it has. One more region, as a busy node is given, must not cost it all its labels.
-  bool make_way_for(uint64_t held_segments);
+  // Labels that have been given up stay charged until this is told that their heaps have shrunk. Returns how much of
+  // the charge is in memory. Any thread may call it.
+  uint64_t note_heaps(uint64_t bytes);
+  // Whether the labels are so far beyond their share that they cannot wait for the next snapshot. Any thread may ask.
+  bool must_make_way() const;
+  // If they are, this gives up the least rewarding and returns true. The caller then drops all but those of chosen().
+  bool make_way();
+  const std::string& map_id() const { return map_id_; }
 
   // Chooses regions, and fills in `costs.labels` for those that have labels in `last`. That may be null, or else is of
-  // the same map. `held_segments` counts those of every map. Calls under these costs are to be counted in what it
-  // returns. It works in the caller's TBB arena, and begins no more regions once the snapshot `is_late`. `rest` is
-  // the snapshot's.
-  std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
-                                     Instant now, const std::function<bool()>& is_late = {}, Duration rest = 0s);
+  // the same map. Calls under these costs are to be counted in what it returns. It works in the caller's TBB arena, and
+  // begins no more regions once the snapshot `is_late`. `rest` is the snapshot's.
+  std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, Instant now,
+                                     const std::function<bool()>& is_late = {}, Duration rest = 0s);
 
   // The most rewarding first. Those that label() left out can take seconds, so the
   // caller labels them once the snapshot is staged.
@@ -105,29 +95,27 @@ class LabelKeeper {
     bool is_unfit = false;
   };
 
-  uint64_t spare_bytes(uint64_t held_segments) const;
   uint64_t planned_bytes() const;
+  bool try_charge();
   void weigh_calls(const map::Map& map, Instant now, Duration period);
   // Returns all regions, the most rewarding first.
   std::vector<RegionId> mark_demand(const overlay::Costs& costs);
-  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes, uint64_t not_for_lengths);
+  std::vector<RegionId> choose(const overlay::Costs& costs, uint64_t left_bytes);
 
-  const uint64_t max_segments_;
+  const std::shared_ptr<MemoryBudget> memory_;
   const int threads_;
-  uint64_t held_segments_ = 0;
-  // What has left the plan stays in memory until no call uses it. Were that an overrun, dropping some labels would
-  // cost the others too.
-  RecentPeak planned_for_labels_{45s};
-  RecentPeak planned_for_regions_{45s};
-  // It is held for long, so that memory does not change hands with every burst of calls.
-  RecentPeak overrun_{120s};
-  uint64_t page_bytes_ = 0;
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
   std::vector<RegionId> chosen_;
   size_t without_room_ = 0;
   std::shared_ptr<LabelDemand> demand_;
   Instant weighed_;
+
+  mutable std::mutex mutex_;
+  // This is what the chosen labels will take, and the part of it that is in no heap.
+  uint64_t planned_bytes_ = 0;
+  uint64_t layout_bytes_ = 0;
+  MemoryBudget::Charge charge_;
 };
 
 }  // namespace kestrel::query

@@ -1,4 +1,4 @@
-// What a query node's memory holds, as measured. See journal/one-budget.md.
+// What a query node's memory holds, as measured. See journal/charged-before-taken.md.
 #pragma once
 
 #include <algorithm>
@@ -6,9 +6,32 @@
 
 namespace kestrel::query {
 
+// A node may hold one segment for each so many bytes of its memory.
+constexpr uint64_t kBytesForEachSegment = 400;
+// Of those, its layout, its speeds and two snapshots' costs take at least this, and twice as much in a map switch.
+constexpr uint64_t kOwnBytes = 160;
+// The pages of its map and of the roads round its region take about this.
+constexpr uint64_t kPageBytes = 150;
+
+// Returns the limit of the budget of a node that can use so much memory. It is less if the node is to hold only so many
+// segments, as when several share a machine. 0 stands for any number.
+constexpr uint64_t memory_limit_for(uint64_t usable_bytes, uint64_t max_segments) {
+  // Any process takes the first, and the largest calls need the second however small the map is.
+  constexpr uint64_t kFixedBytes = 128 << 20, kLeastBytes = 1 << 30;
+  if (max_segments == 0 || max_segments >= usable_bytes / kBytesForEachSegment) return usable_bytes;
+  return std::min(usable_bytes, std::max(kLeastBytes, max_segments * kBytesForEachSegment + kFixedBytes));
+}
+
 // This is an account of a node's memory. All amounts are in bytes.
 struct MemoryAccount {
-  bool is_over() const { return own + pages > limit; }
+  bool is_tight() const { return own + pages + limit / 16 > limit; }
+  // Returns the base of the budget: the pages, and all that is not `charged`, so that nothing escapes it. Segments
+  // count before they are loaded. It has slack for the kernel and the program's file, and moves in steps.
+  uint64_t base(uint64_t charged, uint64_t held_segments) const {
+    const uint64_t bytes = pages + std::max(own - std::min(own, charged), held_segments * kOwnBytes);
+    const uint64_t step = limit / 64 + 1;
+    return (bytes / step + 2) * step;
+  }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
   uint64_t rest() const { return own - std::min(own, costs + labels + idle); }
 

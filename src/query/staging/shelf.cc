@@ -16,26 +16,18 @@ uint64_t segments_to_lay_out(const Staged* staged, const snapshot::Snapshot& nex
   return segments;
 }
 
-uint64_t held_segments(const Staged& staged) {
-  uint64_t segments = 0;
-  for (const RegionId region : staged.regions()) segments += staged.costs.map().region(region).segments.size();
-  return segments;
-}
-
-// Snapshots share the costs of the cells in which nothing has changed. So this is the share of its held segments that
-// takes memory beside `other`.
-uint64_t segments_beyond(const Staged& staged, const Staged& other) {
-  if (&staged.costs.top->layout() != &other.costs.top->layout()) return held_segments(staged);
-  uint64_t all = 0;
-  uint64_t own = 0;
+// Snapshots share the costs of the cells in which nothing has changed. This is what `staged` takes beside `other`,
+// which may be null.
+uint64_t bytes_beyond(const Staged& staged, const Staged* other) {
+  const bool is_same_map = other != nullptr && &staged.costs.top->layout() == &other->costs.top->layout();
+  uint64_t bytes = is_same_map ? staged.costs.top->bytes_beyond(*other->costs.top) : staged.costs.top->bytes();
   for (const RegionId region : staged.regions()) {
     const overlay::RegionCosts& costs = *staged.costs.regions[region];
-    all += costs.bytes();
-    const bool may_share = other.holds(region) && &other.costs.regions[region]->layout() == &costs.layout();
-    own += may_share ? costs.bytes_beyond(*other.costs.regions[region]) : costs.bytes();
+    const bool may_share =
+        is_same_map && other->holds(region) && &other->costs.regions[region]->layout() == &costs.layout();
+    bytes += may_share ? costs.bytes_beyond(*other->costs.regions[region]) : costs.bytes() + costs.layout().bytes();
   }
-  own += staged.costs.top->bytes_beyond(*other.costs.top);
-  return own >= all ? held_segments(staged) : held_segments(staged) * own / all;
+  return bytes;
 }
 
 StagedPtr without_labels(Staged staged) {
@@ -65,20 +57,22 @@ void Shelf::keep_only(std::span<const SnapshotId> ids, Instant now) {
   std::vector<StagedPtr> kept;
   const std::scoped_lock lock{mutex_};
   std::erase_if(claimed_until_, [now](const auto& claim) { return claim.second <= now; });
-  uint64_t claimed_segments = 0;
+  const uint64_t share = memory_->share(MemoryBudget::Use::kKeptSnapshots);
+  uint64_t claimed_bytes = 0;
   const Staged* last_claimed = nullptr;
   for (const StagedPtr& one : staged_) {
     if (one == answering || std::ranges::count(ids, one->id()) > 0) {
       kept.push_back(one);
     } else if (claimed_until_.contains(one->id())) {
-      const Staged* const beside = last_claimed != nullptr ? last_claimed : answering.get();
-      const uint64_t segments = beside != nullptr ? segments_beyond(*one, *beside) : held_segments(*one);
-      if (last_claimed != nullptr && (is_short_of_memory_ || claimed_segments + segments > max_segments_)) continue;
-      claimed_segments += segments;
+      const uint64_t bytes = bytes_beyond(*one, last_claimed != nullptr ? last_claimed : answering.get());
+      if (claimed_bytes + bytes > share) continue;
+      claimed_bytes += bytes;
       last_claimed = one.get();
       kept.push_back(without_labels(*one));
     }
   }
+  // They are in memory already. It is the next snapshot that needs new room, and labels give way before that is staged.
+  claimed_.set(claimed_bytes);
   staged_.swap(kept);
 }
 
@@ -92,11 +86,18 @@ bool Shelf::is_claimed(SnapshotId id, Instant now) const {
   return claimed_until_.contains(id) && now < claimed_until_.at(id);
 }
 
-void Shelf::drop_labels() {
+void Shelf::keep_only_labels_of(const std::string& map_id, std::span<const RegionId> regions) {
   std::vector<StagedPtr> before;
   const std::scoped_lock lock{mutex_};
   before = staged_;
-  for (StagedPtr& staged : staged_) staged = without_labels(*staged);
+  for (StagedPtr& staged : staged_) {
+    Staged lighter = *staged;
+    for (const RegionId region : lighter.costs.labels.ids()) {
+      if (lighter.costs.map().id() != map_id || std::ranges::count(regions, region) == 0)
+        lighter.costs.labels[region] = nullptr;
+    }
+    staged = std::make_shared<const Staged>(std::move(lighter));
+  }
 }
 
 StagedPtr Shelf::choose(SnapshotId floor, SnapshotId in_service) const {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "base/metric.h"
 #include "client/node_chooser.h"
 #include "map/library.h"
@@ -72,20 +73,19 @@ using StagedPtr = std::shared_ptr<const Staged>;
 // Keeps the snapshot in service and those to come, usually two in all. Every method may be called from any thread.
 class Shelf {
  public:
-  // The snapshots that are kept only for claims have costs of their own for no more segments than the node may hold.
-  explicit Shelf(uint64_t max_segments = 0) : max_segments_(max_segments) {}
+  // The snapshots that are kept only for claims are charged to `memory`.
+  explicit Shelf(const std::shared_ptr<MemoryBudget>& memory = MemoryBudget::unlimited())
+      : memory_(memory), claimed_(memory, MemoryBudget::Use::kKeptSnapshots) {}
 
   // Adds a snapshot, or replaces one with the same id and other regions.
   void put(StagedPtr staged);
-  // Drops the others, but not the one that it answers from. Claimed ones stay without their labels: the oldest, and
-  // then as many as fit.
+  // Drops the others, but not the one that it answers from. Claimed ones stay without their labels, as many as
+  // fit their share of memory and the oldest first.
   void keep_only(std::span<const SnapshotId> ids, Instant now = BootClock::now());
-  // While it is, only the oldest claimed snapshot stays.
-  void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
   void claim(SnapshotId id, Instant until);
   bool is_claimed(SnapshotId id, Instant now) const;
-  // Drops the labels of every snapshot. Their memory is freed once no call uses them.
-  void drop_labels();
+  // Drops all labels but those of these regions of this map. Their memory is freed once no call uses them.
+  void keep_only_labels_of(const std::string& map_id, std::span<const RegionId> regions);
   void set_in_service(SnapshotId id) { in_service_ = id; }
 
   // The newest that has come into service, or null if that is below the floor. The arguments are as in Terms.
@@ -105,13 +105,13 @@ class Shelf {
   std::vector<StagedPtr> all() const;
 
  private:
-  const uint64_t max_segments_;
+  const std::shared_ptr<MemoryBudget> memory_;
   mutable std::mutex mutex_;
+  MemoryBudget::Charge claimed_;
   std::map<SnapshotId, Instant> claimed_until_;
   // The snapshots are in ascending order.
   std::vector<StagedPtr> staged_;
   std::atomic<SnapshotId> in_service_{0};
-  std::atomic<bool> is_short_of_memory_{false};
 };
 
 }  // namespace kestrel::query

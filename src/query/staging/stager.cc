@@ -22,8 +22,8 @@ constexpr Duration kRetryPause = 250ms;
 constexpr Duration kLongestStaging = timers::kSnapshotPeriod / 2;
 // Staging that has taken half of that has every thread for this long.
 constexpr Duration kHasteFor = 60s;
-// What any process takes. It comes on top of what --max-segments stands for, if the machine has it.
-constexpr uint64_t kFixedBytes = 128 << 20;
+// The budget's base is measured so often, and before and after each staging.
+constexpr Duration kMeasuringPeriod = 250ms;
 // Trimming the C library's heaps makes calls wait. It has been in vain if it frees under this part of the memory.
 constexpr uint64_t kTrimmedInVain = 256;
 constexpr Duration kPauseAfterTrim = 30s;
@@ -45,9 +45,8 @@ uint64_t page_bytes_for(const map::Library& maps, const Holdings& holdings) {
   for (const auto& held : holdings) {
     const Result<map::Map> map = maps.find(held.first);
     if (!map) continue;
-    bytes += map->pager() != nullptr
-                 ? map->pager()->file().status().held_bytes
-                 : std::min(map->file_bytes().size(), segments_in(maps, {held}) * LabelKeeper::kPageBytes);
+    bytes += map->pager() != nullptr ? map->pager()->file().status().held_bytes
+                                     : std::min(map->file_bytes().size(), segments_in(maps, {held}) * kPageBytes);
   }
   return bytes;
 }
@@ -66,18 +65,20 @@ const Staged* source_for(Home region, const Staged* last, std::span<const Staged
 
 }  // namespace
 
-Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
-               std::function<void()> on_progress, std::function<void(SnapshotId)> on_failure)
+Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+               std::shared_ptr<MemoryBudget> budget, std::function<void()> on_progress,
+               std::function<void(SnapshotId)> on_failure)
     : maps_(maps),
       feed_(feed),
       shelf_(shelf),
       threads_(threads),
-      limit_bytes_(std::min(usable_memory_bytes(), max_segments * kBytesForEachSegment + kFixedBytes)),
+      budget_(std::move(budget)),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
-      labels_(max_segments, threads),
+      labels_(budget_, threads),
       staging_([this](const std::stop_token& stop) { repeat(stop, "stager", &Stager::stage_wanted); }),
-      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }) {
+      preparing_([this](const std::stop_token& stop) { repeat(stop, "preparer", &Stager::prepare_layouts); }),
+      watching_([this](const std::stop_token& stop) { watch_memory(stop); }) {
   // Or the scratch of each new layout would stay in the process. Trimming it instead makes calls wait.
   return_large_blocks_at_once();
 }
@@ -104,32 +105,52 @@ void Stager::follow(const snapshot::Timetable& timetable) {
   wake_.notify_all();
 }
 
-void Stager::leave_room_for(uint64_t bytes) {
-  std::unique_lock lock{mutex_};
-  const uint64_t segments = beyond_share_.note(bytes, BootClock::now()) / LabelKeeper::kBytesInUse;
-  lock.unlock();
-  if (segments_of_room_.exchange(segments) < segments) wake();
-}
-
-uint64_t Stager::room_for_metrics() const {
-  const std::scoped_lock lock{mutex_};
-  return labels_.room_for_metrics(segments_in(maps_, holdings_));
-}
-
 MemoryAccount Stager::memory() const {
   const std::scoped_lock lock{mutex_};
   return memory_;
 }
 
-MemoryAccount Stager::measure(const Holdings& holdings) const {
+void Stager::watch_memory(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "memory");
+  std::mutex mutex;
+  std::condition_variable_any never;
+  for (std::unique_lock lock{mutex}; !stop.stop_requested();) {
+    measure();
+    if (labels_.must_make_way()) wake();
+    never.wait_for(lock, stop, kMeasuringPeriod, [] { return false; });
+  }
+}
+
+MemoryAccount Stager::measure() {
+  using enum MemoryBudget::Use;
   using overlay::Heap;
+  const std::scoped_lock in_turn{measuring_};
+  std::unique_lock lock{mutex_};
+  const Holdings holdings = holdings_;
+  lock.unlock();
+  const auto charged_to_calls = [&] {
+    return budget_->held(kAnswers) + budget_->held(kRequests) + budget_->held(kMetrics) + budget_->held(kKeptSnapshots);
+  };
+  // What is taken or freed while the kernel is asked must not pass for a part of the base.
+  const uint64_t charged_before = charged_to_calls();
   const Heap::Use costs = Heap::use_by(Heap::Kind::kCosts), labels = Heap::use_by(Heap::Kind::kLabels);
-  return {.limit = limit_bytes_,
-          .pages = page_bytes_for(maps_, holdings),
-          .own = allocated_bytes(),
-          .costs = costs.taken,
-          .labels = labels.taken,
-          .idle = costs.idle + labels.idle};
+  const MemoryAccount account{.limit = budget_->limit(),
+                              .pages = page_bytes_for(maps_, holdings),
+                              .own = allocated_bytes(),
+                              .costs = costs.taken,
+                              .labels = labels.taken,
+                              .idle = costs.idle + labels.idle};
+  const uint64_t charged =
+      std::max(charged_before, charged_to_calls()) + labels_.note_heaps(labels.taken + labels.idle);
+  budget_->set_base(account.base(charged, held_segments_), BootClock::now());
+  return account;
+}
+
+void Stager::make_room_for(uint64_t held_segments) {
+  if (held_segments_.exchange(held_segments) < held_segments) measure();
+  if (!labels_.make_way()) return;
+  shelf_.keep_only_labels_of(labels_.map_id(), labels_.chosen());
+  measure();
 }
 
 void Stager::wake() {
@@ -213,7 +234,7 @@ Result<> Stager::stage_wanted(Holdings holdings) {
   const std::array wanted = wanted_;
   lock.unlock();
   if (!shelf_.find(wanted[0])) shelf_.keep_only(wanted);
-  if (labels_.make_way_for(segments_in(maps_, holdings) + segments_of_room_)) shelf_.drop_labels();
+  make_room_for(segments_in(maps_, holdings));
   Result<> outcome;
   for (const SnapshotId id : wanted) {
     if (id == 0 || (id < wanted[1] && !shelf_.find(id))) continue;
@@ -233,10 +254,8 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   if (!map) return error_of(map);
 
   const Instant start = BootClock::now();
-  // A second layout and its costs take half as much as a held segment does with the pages of its map.
-  const uint64_t held_segments =
-      segments_in(maps_, holdings) + segments_of_room_ + shelf_.segments_laid_out_twice(*snapshot) / 2;
-  if (labels_.make_way_for(held_segments)) shelf_.drop_labels();
+  // New barriers need a second layout and its costs.
+  make_room_for(segments_in(maps_, holdings) + shelf_.segments_laid_out_twice(*snapshot));
 
   Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id()), .maps = &maps_};
   const StagedPtr nearest = same ? same : shelf_.newest();
@@ -287,7 +306,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     next.costs.regions.add(*region);
   }
   next.demand = labels_.label(
-      next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now(),
+      next.costs, last == nullptr ? nullptr : &last->costs, BootClock::now(),
       [&] { return BootClock::now() - start > kLongestStaging; }, snapshot->rest());
   if (const Instant now = BootClock::now(); last != nullptr && now - start > kLongestStaging / 2)
     haste_until_ = now + kHasteFor;
@@ -297,23 +316,23 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   add_first_labels(next);
   // Building layouts leaves about 10 bytes a segment of scratch memory behind.
   if (last == nullptr || last->regions() != regions) release_free_memory();
-  keep_to_budget(holdings, held_segments);
+  give_back_idle_memory();
   return {};
 }
 
-// The most snapshots are alive now, so the next staging will not need what is idle. That is given up first, and then
-// the snapshots that only long calls want. The labels of the next snapshot make up for the rest.
-void Stager::keep_to_budget(const Holdings& holdings, uint64_t held_segments) {
+// The most snapshots are alive now, so the next staging will not need what is idle.
+void Stager::give_back_idle_memory() {
   const Instant now = BootClock::now();
-  if (measure(holdings).is_over()) overlay::Heap::release_all_idle_pages();
-  if (const MemoryAccount before = measure(holdings); before.is_over() && now >= next_trim_) {
-    release_free_memory();
-    const bool is_vain = allocated_bytes() + limit_bytes_ / kTrimmedInVain > before.own;
-    next_trim_ = now + (is_vain ? kPauseAfterVainTrim : kPauseAfterTrim);
+  MemoryAccount account = measure();
+  if (account.is_tight()) {
+    overlay::Heap::release_all_idle_pages();
+    account = measure();
   }
-  const MemoryAccount account = measure(holdings);
-  shelf_.set_short_of_memory(account.is_over());
-  labels_.note_memory(account, held_segments, now);
+  if (account.is_tight() && now >= next_trim_) {
+    release_free_memory();
+    const uint64_t before = std::exchange(account, measure()).own;
+    next_trim_ = now + (account.own + account.limit / kTrimmedInVain > before ? kPauseAfterVainTrim : kPauseAfterTrim);
+  }
   const std::scoped_lock lock{mutex_};
   memory_ = account;
 }
@@ -329,7 +348,7 @@ void Stager::add_first_labels(Staged& staged) {
   if (bare.empty()) return;
   YieldingArena all{threads_};
   for (const RegionId region : bare) {
-    if (has_newer()) return;
+    if (has_newer() || labels_.must_make_way()) return;
     all.execute([&] { labels_.label_region(staged.costs, region); });
     shelf_.put(std::make_shared<const Staged>(staged));
   }

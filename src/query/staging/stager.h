@@ -7,6 +7,7 @@
 
 #include "map/library.h"
 #include "query/staging/layouts.h"
+#include "query/staging/memory_account.h"
 #include "query/staging/shelf.h"
 #include "query/staging/speed_copies.h"
 #include "snapshot/service/timetable.h"
@@ -18,23 +19,20 @@ namespace kestrel::query {
 // the shelf. It works on threads of its own, beside the snapshot in use.
 //
 // The layouts of new regions are built on further threads, so that neither they nor the next map make the node late
-// with the regions that it has.
+// with the regions that it has. One more thread keeps the base of the memory budget up to date.
 class Stager {
  public:
   // Borrows its arguments. `threads` are those that answer calls. `on_progress` runs on the stager's threads, and
   // so does `on_failure`, with a target that it could not stage.
-  Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
-         std::function<void()> on_progress, std::function<void(SnapshotId)> on_failure);
+  Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads,
+         std::shared_ptr<MemoryBudget> budget, std::function<void()> on_progress,
+         std::function<void(SnapshotId)> on_failure);
 
   // These may be called from any thread.
   void hold(Holdings holdings);
   void follow(const snapshot::Timetable& timetable);
-  // Labels give way to so much memory, which other metrics have taken beyond their usual share.
-  void leave_room_for(uint64_t bytes);
   // There may be something to do, such as a new map.
   void wake();
-  // What other metrics may take at most, beside the regions that it is to hold.
-  uint64_t room_for_metrics() const;
   // As of the end of the last staging, when the most snapshots are alive.
   MemoryAccount memory() const;
   std::vector<RegionId> prepared(const std::string& map_id) const { return layouts_.built(map_id); }
@@ -48,8 +46,11 @@ class Stager {
   Result<> prepare_layouts(Holdings holdings);
   Result<> stage_wanted(Holdings holdings);
   Result<> stage(SnapshotId id, const Holdings& holdings);
-  MemoryAccount measure(const Holdings& holdings) const;
-  void keep_to_budget(const Holdings& holdings, uint64_t held_segments);
+  void watch_memory(const std::stop_token& stop);
+  // Sets the base of the budget, and returns what it has found.
+  MemoryAccount measure();
+  void make_room_for(uint64_t held_segments);
+  void give_back_idle_memory();
   void add_first_labels(Staged& staged);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
@@ -61,15 +62,17 @@ class Stager {
   const snapshot::Feed& feed_;
   Shelf& shelf_;
   const int threads_;
-  const uint64_t limit_bytes_;
+  const std::shared_ptr<MemoryBudget> budget_;
   const std::function<void()> on_progress_;
   const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
   std::atomic<Instant> haste_until_{};
-  // The held segments that would take as much memory as it is to leave.
-  std::atomic<uint64_t> segments_of_room_ = 0;
-  // Only stage_wanted touches these.
+  // The segments of every map that it holds or is about to.
+  std::atomic<uint64_t> held_segments_ = 0;
+  // A slow measurement must not overwrite a later one.
+  std::mutex measuring_;
   LabelKeeper labels_;
+  // Only stage_wanted touches these.
   Instant next_trim_;
   // The next four are of this map.
   std::string kept_map_;
@@ -82,13 +85,12 @@ class Stager {
   std::condition_variable_any wake_;
   uint64_t news_ = 1;
   MemoryAccount memory_;
-  // Slots come and go with each forecast, and labels must not.
-  RecentPeak beyond_share_{120s};
   Holdings holdings_;
   // The target, the newest switch's snapshot, the next in service and the current one. They may repeat, or be 0.
   std::array<SnapshotId, 4> wanted_{};
   std::jthread staging_;
   std::jthread preparing_;
+  std::jthread watching_;
 };
 
 }  // namespace kestrel::query

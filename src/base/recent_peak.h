@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 
-namespace kestrel::query {
+namespace kestrel {
 
 // The highest of the values that were noted within some time before the last.
 class RecentPeak {
@@ -30,4 +30,4 @@ class RecentPeak {
   std::deque<Peak> peaks_;
 };
 
-}  // namespace kestrel::query
+}  // namespace kestrel

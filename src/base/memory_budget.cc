@@ -1,0 +1,102 @@
+#include "base/memory_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace kestrel {
+namespace {
+
+// A use that is refused asks for this part of the limit more, so that one which grows is not refused at every step.
+constexpr uint64_t kStepsOfDemand = 16;
+
+}  // namespace
+
+bool MemoryBudget::Charge::try_set(uint64_t bytes) {
+  if (bytes <= bytes_) return set(bytes), true;
+  if (!budget_->try_take(use_, bytes - bytes_)) return false;
+  bytes_ = bytes;
+  return true;
+}
+
+void MemoryBudget::Charge::set(uint64_t bytes) {
+  if (bytes > bytes_) budget_->take(use_, bytes - bytes_);
+  if (bytes < bytes_) budget_->give_back(use_, bytes_ - bytes);
+  bytes_ = bytes;
+}
+
+uint64_t MemoryBudget::floor(Use use) const {
+  switch (use) {
+    case Use::kRequests:
+    case Use::kMetrics:
+      return limit_ / 16;
+    case Use::kAnswers:
+    case Use::kKeptSnapshots:
+      return limit_ / 32;
+    case Use::kLabels:
+      break;
+  }
+  return 0;
+}
+
+uint64_t MemoryBudget::share(Use use) const {
+  const std::scoped_lock lock{mutex_};
+  return share_of(use);
+}
+
+// Requests cannot wait for others to give way, so their floor is always kept free for them. Later uses do not give
+// way within their own floors.
+uint64_t MemoryBudget::share_of(Use use) const {
+  uint64_t of_others = base_peak_.value();
+  for (size_t i = 0; i < static_cast<size_t>(use); ++i) {
+    const uint64_t kept_free = static_cast<Use>(i) == Use::kRequests ? floor(Use::kRequests) : 0;
+    of_others += std::max({accounts_.at(i).demand, accounts_.at(i).earlier_demand.value(), kept_free});
+  }
+  for (size_t i = static_cast<size_t>(use) + 1; i < kUses; ++i)
+    of_others += std::min(accounts_.at(i).held, floor(static_cast<Use>(i)));
+  return std::max(floor(use), limit_ - std::min(limit_, of_others));
+}
+
+uint64_t MemoryBudget::held(Use use) const {
+  const std::scoped_lock lock{mutex_};
+  return account(use).held;
+}
+
+void MemoryBudget::set_base(uint64_t bytes, Instant now) {
+  const std::scoped_lock lock{mutex_};
+  base_peak_.note(base_ = bytes, now);
+  for (Account& one : accounts_) one.earlier_demand.note(std::exchange(one.demand, one.held), now);
+}
+
+bool MemoryBudget::try_take(Use use, uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  const uint64_t wanted = account(use).held + bytes, share = share_of(use);
+  if (wanted > share) return false;
+  uint64_t total = base_ + bytes;
+  for (const Account& one : accounts_) total += one.held;
+  if (total > limit_ && wanted > floor(use)) {
+    account(use).demand = std::max(account(use).demand, std::min(share, wanted + limit_ / kStepsOfDemand));
+    return false;
+  }
+  add(use, bytes);
+  return true;
+}
+
+void MemoryBudget::take(Use use, uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  add(use, bytes);
+}
+
+void MemoryBudget::add(Use use, uint64_t bytes) {
+  Account& own = account(use);
+  own.demand = std::max(own.demand, own.held += bytes);
+}
+
+void MemoryBudget::give_back(Use use, uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  KESTREL_CHECK(bytes <= account(use).held);
+  account(use).held -= bytes;
+}
+
+}  // namespace kestrel
