@@ -50,5 +50,5 @@ One more could be closed, and is not. An anchor on another disk is synced five t
 
 ## Tests
 
-`DefaultAnchor.*`, `QueryWitnesses.*` and `AnchorStory.*` run in the simulation, and `DefaultAnchors` in `anchor_test.py` on real processes. `Ledger.AgreesWithDefaultAnchors` checks that a restored node waits for what the query node has seen, and that a majority goes on after a power cut. Seeds 100 to 159 passed, with 134 restores and 139 power cuts.
+`DefaultAnchor.*`, `QueryWitnesses.*` and `AnchorStory.*` run in the simulation, and `DefaultAnchors` in `anchor_test.py` on real processes. `Ledger.AgreesWithDefaultAnchors` checks that a restored node waits for what the query node has seen, and that a majority goes on after a power cut. Seeds 100 to 159 passed, with 134 restores and 139 power cuts, and so did seeds 100 to 139 of the wide ledger. With every disk vouched for, the ledger fails.
 A simulated disk with no anchor of its own now carries its mark with its contents, as a whole machine does, so the tests of forks still reach them. The end-to-end tests of forks use `--trust-disk`.
