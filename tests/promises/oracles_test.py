@@ -199,13 +199,15 @@ class RuleTest(unittest.TestCase):
             (1, [], ["moved to a closed road"]),
         ]:
             place = FORWARD._replace(segment=segment)
-            self.assertEqual(faults([place], is_target=True, barred=[1], moved_m=30, nearer=nearer), found)
+            self.assertEqual(
+                faults([place, FORWARD, COPY], is_target=True, barred=[1], moved_m=30, nearer=nearer), found
+            )
 
-    def test_a_moved_pickup_keeps_no_cut_off_position_but_its_own_open_ones(self):
-        for kept, closed, is_right in [(1, set(), True), (1, {1}, False), (7, set(), False)]:
-            positions = [{"segment": segment, "offset": round(0.2 * LAST_OFFSET)} for segment in (9, kept)]
+    def test_a_moved_pickup_keeps_its_own_positions_and_gains_no_other_that_is_cut_off(self):
+        for kept, found in [([1], []), ([], ["lost its own position"]), ([1, 7], ["moved to a closed road"])]:
+            positions = [{"segment": segment, "offset": round(0.2 * LAST_OFFSET)} for segment in (9, *kept)]
             snap = Snap({}, True, {"positions": positions}, moved_m=30).take_scores([FORWARD])
-            self.assertEqual(snap.faults({1, 7}, {1, 7}, closed), [] if is_right else ["moved to a closed road"])
+            self.assertEqual(snap.faults({1, 7}, {1, 7}), found)
 
 
 class DijkstraTest(unittest.TestCase):

@@ -103,9 +103,9 @@ class Network:
     def without(self, closed):
         return [self.truth.segments(side, closed) - always | closed for side, always in self.apart.items()]
 
-    def faults(self, snap, shut_in, cut_off, closed):
+    def faults(self, snap, shut_in, cut_off):
         """A pickup may also be moved past what no car could ever enter, such as the way out of a private road."""
-        return snap.faults(shut_in if snap.moved_m is None else shut_in | self.apart["cut-off"], cut_off, closed)
+        return snap.faults(shut_in if snap.moved_m is None else shut_in | self.apart["cut-off"], cut_off)
 
     def lost_in(self, truth):
         return {x for side, always in self.apart.items() for x in truth.segments(side, []) - always if x < self.size}
@@ -227,7 +227,7 @@ def exact():
             wrong = [
                 [faults, s.is_target, s.point, s.placement, s.nearer]
                 for s in snaps
-                if (faults := network.faults(s, *barred, closed))
+                if (faults := network.faults(s, *barred))
             ]
             log("placed", t=time.time(), of=id, points=len(snaps), closed=len(closed), wrong=wrong)
 

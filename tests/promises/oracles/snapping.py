@@ -261,7 +261,7 @@ class Snap:
                 return True
         return not self.winners or len(self.positions) >= MOST_POSITIONS
 
-    def faults(self, shut_in=frozenset(), cut_off=frozenset(), closed=frozenset()):
+    def faults(self, shut_in=frozenset(), cut_off=frozenset()):
         """What is wrong with the placement, if closures have shut in and cut off these segments."""
         allowed, barred, stated_m = self.allowed(), shut_in | cut_off, self.placement.get("distanceM", 0)
         if self.is_at_the_edge_of_its_radius() or self.island == "maybe_on_island":
@@ -279,9 +279,11 @@ class Snap:
         else:
             passed = [segment for segment, m in self.nearer if m < self.moved_m - JUNCTION_M - 2 * DOUBT_M]
             holds = {"moved past an open road": barred.issuperset(passed)}
-            own = [at for at in self.positions[1:] if self.is_on_its_road(at) and at.get("segment", 0) not in closed]
-            new = [at.get("segment", 0) for at in self.positions if at not in own]
+            first, *later = self.positions
+            new = [at.get("segment", 0) for at in (first, *(at for at in later if not self.is_on_its_road(at)))]
             holds["moved to a closed road"] = cut_off.isdisjoint(new)
+            # The search decides who can get to the point itself, so a closure takes no position from it.
+            holds["lost its own position"] = not self.whole or self.has_all_its_positions()
         return [fault for fault, held in holds.items() if not held]
 
 
