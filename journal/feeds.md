@@ -1,5 +1,7 @@
 # Each fix counts at its own time
 
+Since 0.11.1, [when late fixes came](late-crowds.md) tells an upload from a feed. That shortens the false marks below, and replaced the rule for a small upload in a young place.
+
 ## The problem
 
 A backfill and a late feed are the same input. 0.10.0 [guessed](quorum-of-drivers.md#history-and-late-feeds) by how long an id had been known, and kept only 22 minutes of counts, so it moved later fixes to 18 minutes.

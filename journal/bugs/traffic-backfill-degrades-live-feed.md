@@ -1,6 +1,6 @@
 # Late or repeated fixes made a healthy feed stale
 
-Status: fixed for a backfill that is declared. One that is not [marks its place again](../feeds.md), and the fixes below are those of earlier releases. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
+Status: fixed in 0.11.1 [by when the fixes came](../late-crowds.md), which `LateCrowds.*` tests. In 0.11.0 only a declared backfill did no harm. The fixes below are those of earlier releases. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** With old fixes at eight times the live volume, a town's age grew until it was degraded.
 

@@ -1,6 +1,6 @@
 # A few wrong clocks make a new, late feed look prompt
 
-Status: open. It is new since 0.10.0. Found by a tester (a model). `YoungLateFeed.IsNotHiddenByAFewWrongClocks` is expected to fail.
+Status: fixed in 0.11.1, as the last three paragraphs say. It was new since 0.10.0. Found by a tester (a model).
 
 **Seen.** A new cluster on Porto's map had one feed, of 20,000 simulated drivers, whose fixes were all stamped 100 s too early. The simulator gives 1% of its phones clocks that are wrong by up to two minutes.
 `--quirk-share 0` does not turn that off, and changed nothing. So the rows with other clocks used a changed simulator. Each row is one run on real processes, asked at one point every 2 s.
@@ -38,3 +38,10 @@ Ending the rule once the ticks span ten minutes failed on 7 of 56 seeds, and did
 
 **What could be done.** No rule that goes by the fixes' own times alone can tell this from a small feed with a burst. What differs is that the crowd's fixes keep arriving.
 A place could note that, and take such a crowd for usual only meanwhile. That needs new state in checkpoints, or must be learned again after each takeover.
+
+**Fix.** That was done, [with the time of arrival in each late count's name](../late-crowds.md). A crowd that began its place, and has brought three quarters of all fixes since, is usual at once while it keeps coming.
+Before its first tick, its sightings hold the place's time back.
+
+**Tests.** `YoungLateFeed.IsNotHiddenByAFewWrongClocks`, which now begins at the first seal, and `LateCrowds.ThatBeginAPlaceAreThatLateFromTheFirstSealWhateverAFewClocksSay`.
+
+**Cost.** A late feed that begins over about a minute after three other phones did is a sender that joins, and the place goes by those phones for up to ten minutes.

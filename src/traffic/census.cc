@@ -13,6 +13,11 @@ constexpr size_t kSample = SquareCensus::kSample;
 constexpr int64_t kTags = int64_t{1} << SquareCensus::kTagBits;
 constexpr int64_t kTicksPerMinute = 60 / SquareCensus::kTickS;
 
+// A late count's name has its slots in the seven bits below kLate, and then this byte. Earlier releases filled those
+// bits with the counter's hash, and they take the whole for just another counter.
+constexpr uint32_t kHasSlots = 0xA5;
+constexpr int64_t kMostLateSlots = 127;
+
 int64_t second_of(int64_t sighting) { return sighting >> SquareCensus::kTagBits; }
 
 // Counts different drivers by their highest tags: the more drivers, the closer those lie to the top.
@@ -90,6 +95,18 @@ std::vector<uint32_t> without(std::span<const uint32_t> some, std::vector<uint32
 
 }  // namespace
 
+uint32_t SquareCensus::name_of(uint32_t counter, int64_t tick, int64_t came_ms, int64_t late_ms) {
+  if (late_ms <= kLateAfterS * 1000) return counter;
+  const int64_t slots = came_ms / 1000 / kTickS / kTicksPerSlot - tick / kTicksPerSlot;
+  return (late_ms <= kOverdueAfterS * 1000 ? kLate : kOverdue) |
+         static_cast<uint32_t>(std::clamp<int64_t>(slots, 1, kMostLateSlots)) << 24 | kHasSlots << 16 |
+         (counter & 0xFFFF);
+}
+
+int64_t SquareCensus::late_slots_in(uint32_t name) {
+  return (name & (kLate | kOverdue)) != 0 && (name >> 16 & 0xFF) == kHasSlots ? name >> 24 & kMostLateSlots : 0;
+}
+
 // In a busy square, the newest few seconds make nearly all of the rest needless before it is sorted.
 KESTREL_HOT_PATH void SquareCensus::sight(std::vector<int64_t> more) {
   constexpr int kNewestSeconds = 3;
@@ -156,12 +173,14 @@ KESTREL_HOT_PATH std::optional<int64_t> time_of_quorum(std::span<const SquareCen
   }
 }
 
-DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes) {
+DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes,
+                             const IsLeftOut& is_left_out) {
   const size_t ticks = (minutes + 1) * kTicksPerMinute;
   const auto first = square.under_way.lower_bound({first_minute * kTicksPerMinute, 0});
   for (const auto& [key, drivers] : std::ranges::subrange{first, square.under_way.end()}) {
     const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
     if (tick >= ticks) break;
+    if (is_left_out && is_left_out(key.first, key.second)) continue;
     const auto count_in = [&](std::vector<uint32_t>& counts) {
       if (counts.empty()) counts.resize(ticks);
       counts[tick] += drivers;
@@ -188,8 +207,22 @@ KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
 uint32_t DriversByTick::most_overdue() const {
   uint32_t most = 0;
   for (size_t tick = 0; tick < overdue_.size(); ++tick)
-    most = std::max(most, is_much_overdue(overdue_[tick], all_[tick]) ? all_[tick] : 0);
+    most = std::max(most, is_much(overdue_[tick], all_[tick]) ? all_[tick] : 0);
   return most;
+}
+
+uint32_t DriversByTick::late_drivers() const {
+  if (late_.empty() && overdue_.empty()) return 0;
+  uint64_t sum = 0;
+  uint64_t squares = 0;
+  for (size_t tick = 0; tick < all_.size(); ++tick) {
+    const uint64_t drivers = all_[tick];
+    const bool is_late = !late_.empty() && 2 * uint64_t{late_[tick]} > drivers;
+    if (!is_late && (overdue_.empty() || !is_much(overdue_[tick], all_[tick]))) continue;
+    sum += drivers;
+    squares += drivers * drivers;
+  }
+  return sum == 0 ? 0 : squares / sum;
 }
 
 uint32_t DriversByTick::at_opening(uint32_t least_feed) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <functional>
 #include <optional>
 #include <span>
 #include <unordered_map>
@@ -28,7 +29,15 @@ struct SquareCensus {
   static constexpr int64_t kLateAfterS = 30;
   // This leaves a sender a minute beyond the ten after which it should declare a backfill.
   static constexpr int64_t kOverdueAfterS = 11 * 60;
+  // Such a name also tells how many slots after its tick the fixes came. A slot is half a minute.
+  static constexpr int64_t kTicksPerSlot = 3;
+  static constexpr int64_t kSlotsPerMinute = 2;
   bool operator==(const SquareCensus&) const = default;
+
+  // The name of a count of fixes that came at that time. `counter` is the name of prompt ones.
+  static uint32_t name_of(uint32_t counter, int64_t tick, int64_t came_ms, int64_t late_ms);
+  // It is 0 for prompt fixes, and for counts that were named by 0.11.0 or earlier.
+  static int64_t late_slots_in(uint32_t name);
 
   static int64_t sighting_of(DriverHash driver, int64_t second) {
     return (second << kTagBits) + static_cast<int64_t>(mix64(driver) >> (64 - kTagBits));
@@ -68,8 +77,10 @@ std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squar
 // The drivers under way in some squares, at each tick of some minutes and of the one after them.
 class DriversByTick {
  public:
+  using IsLeftOut = std::function<bool(int32_t tick, uint32_t name)>;
+
   DriversByTick() = default;
-  DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes);
+  DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes, const IsLeftOut& is_left_out = {});
 
   // Takes other squares in the same minutes.
   void add(const DriversByTick& other);
@@ -78,8 +89,11 @@ class DriversByTick {
   std::vector<uint32_t> by_minute() const;
   // The same, and also without the fixes that came late.
   std::vector<MinuteDrivers> by_minute_and_lateness() const;
-  // The most drivers at any tick of which `is_much_overdue` holds.
+  // The most drivers at any tick of which `is_much` are overdue.
   uint32_t most_overdue() const;
+  // The mean of the drivers at those ticks, and at those of which over half came late. Each tick weighs as much as it
+  // has drivers, so neither a few slow clocks nor a short burst moves it far.
+  uint32_t late_drivers() const;
   // Counts the drivers with whom a feed began, and returns the most that were under way for half a minute. The feed
   // begins once it has `least_feed` drivers. It is 0 if that was before these minutes, or if fewer had been under way
   // for over a minute.

@@ -23,7 +23,11 @@ constexpr int64_t kOpenMinutes = 60 + 4;
 // Only overdue fixes add to minutes that are half as old, so neighbours have long been told the rest. The crowd with
 // which a feed began is taken for that feed for as long.
 constexpr int64_t kRecentMinutes = 2 * SquareCensus::kOverdueAfterS / 60;
+constexpr int64_t kEarlierMinutes = kOpenMinutes - kRecentMinutes;
+// A feed that comes in batches may be silent for so long.
+constexpr int64_t kFeedGoesOnForS = 300;
 constexpr int64_t kFixesOfOldDriver = 30;
+constexpr int64_t kDoubtedJamStandsS = 30;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
 // The jams' own clock is rounded apart from this one.
@@ -35,12 +39,9 @@ constexpr size_t kMostUnfiled = size_t{1} << 17;
 // News is passed on, so a place with more neighbours tells only about so many, by lot, in each round.
 constexpr uint64_t kMostTold = 16;
 
-uint32_t quorum_of(uint32_t usual) { return std::max(quarter_of(usual), kLeastQuorum); }
+int64_t slot_at(int64_t second) { return second * SquareCensus::kSlotsPerMinute / 60; }
 
-uint32_t lateness_of(int64_t late_ms) {
-  if (late_ms <= SquareCensus::kLateAfterS * 1000) return 0;
-  return late_ms <= SquareCensus::kOverdueAfterS * 1000 ? SquareCensus::kLate : SquareCensus::kOverdue;
-}
+uint32_t quorum_of(uint32_t usual) { return std::max(quarter_of(usual), kLeastQuorum); }
 
 SquareCensus news_in(const SquareCensus& census, int64_t since_tick) {
   SquareCensus news{census.sightings};
@@ -71,14 +72,17 @@ DriversByTick total_in(std::span<const Square> squares, const BySquare<DriversBy
   return total;
 }
 
-// Counting by lateness costs three times as much, and only a place's first minutes need it.
 void learn_open_minutes(const DriversByTick& under_way, int64_t minute, std::optional<uint32_t> set,
                         UsualDrivers& usual) {
-  if (usual.is_opening()) {
-    for (const MinuteDrivers one : under_way.by_minute_and_lateness()) usual.learn_opening(minute++, one.all, one, set);
-  } else {
-    for (const uint32_t drivers : under_way.by_minute()) usual.learn(minute++, drivers, set);
-  }
+  for (const uint32_t drivers : under_way.by_minute()) usual.learn(minute++, drivers, set);
+}
+
+// The latest second since which a quarter of all sighted drivers or more have been sighted, if they are a crowd.
+std::optional<int64_t> time_of_crowd(std::span<const SquareCensus* const> census) {
+  std::optional<int64_t> time;
+  for (uint32_t drivers = 4 * kLeastQuorum; const auto since = time_of_quorum(census, drivers); drivers *= 4)
+    time = since;
+  return time;
 }
 
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
@@ -182,10 +186,17 @@ void Places::pass_time(Stamp now) {
     has_learned_earlier_ = false;
     const BySquare<DriversByTick> ticks = ticks_in(first_open_minute(), kOpenMinutes);
     for (auto& [square, place] : places_) {
-      const std::vector<MinuteDrivers> open = total_in(squares_near(square), ticks).by_minute_and_lateness();
+      const std::vector<Square> near = squares_near(square);
+      DriversByTick under_way = total_in(near, ticks);
+      if (under_way.late_drivers() != 0) {
+        const auto upload = arrivals_in(near).upload(place.settled.overdue_minutes_before(first_open_minute()));
+        if (upload && upload->is_brief()) under_way = ticks_without(*upload, near, first_open_minute(), kOpenMinutes);
+      }
+      const std::vector<MinuteDrivers> open = under_way.by_minute_and_lateness();
       for (int64_t at = 0; at < std::min(minutes, std::ssize(open)); ++at)
         place.settled.settle(first_open_minute() + at, std::span{open}.subspan(at), place.set_drivers);
     }
+    arrivals_.clear();
   }
   now_ = std::max(now_, now);
 }
@@ -223,7 +234,8 @@ void Places::add(const Fix& fix, Moment received, Worth worth, UnderWay under_wa
   const int64_t end_ms = std::min(date_ms + under_way.ended_after_fix_ms, latest_ms + to_ms(1s * FixTimes::kOnTimeS));
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
-    ticked_.push_back({square, counter_ | lateness_of(to_ms(received.stamp) - date_ms), static_cast<int32_t>(tick)});
+    const uint32_t name = SquareCensus::name_of(counter_, tick, to_ms(received.stamp), to_ms(received.stamp) - date_ms);
+    ticked_.push_back({square, name, static_cast<int32_t>(tick)});
   }
 }
 
@@ -287,27 +299,79 @@ void Places::convert_old_fixes() {
   has_learned_earlier_ = false;
 }
 
+Arrivals Places::arrivals_in(std::span<const Square> squares) {
+  Arrivals total;
+  for (const Square square : squares) {
+    const SquareCensus* const census = census_.find(square);
+    if (census == nullptr) continue;
+    if (!arrivals_.contains(square)) arrivals_[square] = {*census, slot_at(now())};
+    total.add(arrivals_[square]);
+  }
+  return total;
+}
+
+DriversByTick Places::ticks_without(const LateCrowd& crowd, std::span<const Square> squares, int64_t first_minute,
+                                    int64_t minutes) const {
+  const DriversByTick::IsLeftOut is_left_out = std::bind_front(&LateCrowd::brought, &crowd);
+  DriversByTick total;
+  for (const SquareCensus* census : census_of(squares))
+    total.add({*census, first_minute, static_cast<size_t>(minutes), is_left_out});
+  return total;
+}
+
+Places::Earlier Places::learn_earlier(const Place& place, const DriversByTick& under_way) const {
+  Earlier earlier{place.settled, under_way.most_overdue(), under_way.late_drivers()};
+  learn_open_minutes(under_way, first_open_minute(), place.set_drivers, earlier.usual);
+  return earlier;
+}
+
 void Places::learn_earlier_minutes() {
   if (std::exchange(has_learned_earlier_, true)) return;
-  const BySquare<DriversByTick> ticks = ticks_in(first_open_minute(), kOpenMinutes - kRecentMinutes);
-  for (auto& [square, place] : places_) {
-    const DriversByTick under_way = total_in(squares_near(square), ticks);
-    place.earlier = place.settled;
-    learn_open_minutes(under_way, first_open_minute(), place.set_drivers, place.earlier);
-    place.earlier_overdue = under_way.most_overdue();
-  }
+  const BySquare<DriversByTick> ticks = ticks_in(first_open_minute(), kEarlierMinutes);
+  for (auto& [square, place] : places_) place.earlier = learn_earlier(place, total_in(squares_near(square), ticks));
 }
 
 // Two kinds of drivers are usual before the median has them. A feed that began under a minute ago has no median yet.
 // And an overdue sender is always missing from the latest minutes, which could outvote its own for good.
-void Places::find_usual(const DriversByTick& under_way, Place& place) const {
-  UsualDrivers usual = place.earlier;
+Places::Usual Places::learn_recent(const Place& place, const Earlier& earlier, const DriversByTick& under_way) const {
+  UsualDrivers usual = earlier.usual;
   learn_open_minutes(under_way, first_recent_minute(), place.set_drivers, usual);
-  uint32_t drivers = std::max({usual.at(now() / 60), place.earlier_overdue, under_way.most_overdue()});
-  place.can_starve = place.set_drivers.value_or(drivers) >= SquareFeed::kSeveralDrivers;
-  if (place.earlier.minutes_learned == 0) drivers = std::max(drivers, under_way.at_opening(kLeastQuorum));
-  place.usual = place.set_drivers.value_or(drivers);
-  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), drivers != 0);
+  const uint32_t sure = std::max({usual.at(now() / 60), earlier.most_overdue, under_way.most_overdue()});
+  const uint32_t opening = earlier.usual.minutes_learned == 0 ? under_way.at_opening(kLeastQuorum) : 0;
+  return {sure, std::max(sure, opening), static_cast<uint32_t>(usual.hour.size())};
+}
+
+// A late crowd is left out if it looks like a backfill, and the feed that was there before it goes on. Otherwise it is
+// in doubt, and the usual drivers are the most that there can be, with it or without.
+Places::Usual Places::find_usual(std::span<const Square> near, const DriversByTick& under_way, const Place& place) {
+  Usual usual = learn_recent(place, place.earlier, under_way);
+  const uint32_t late_drivers = under_way.late_drivers();
+  if (late_drivers == 0 && place.earlier.late_drivers == 0) return usual;
+  const Arrivals arrivals = arrivals_in(near);
+  const int64_t earlier_minutes = place.settled.overdue_minutes_before(first_open_minute());
+  const int64_t ticks = (now() - first_recent_minute() * 60) / kTickS + 1;
+
+  const std::optional<LateCrowd> upload = arrivals.upload(earlier_minutes);
+  if (upload && (upload->is_brief() || upload->was_backfill(slot_at(now())))) {
+    const DriversByTick rest = ticks_without(*upload, near, first_recent_minute(), kRecentMinutes);
+    const Earlier earlier = learn_earlier(place, ticks_without(*upload, near, first_open_minute(), kEarlierMinutes));
+    const Usual without = learn_recent(place, earlier, rest);
+    const uint32_t half = std::max(without.drivers / 2, kLeastQuorum);
+    const bool goes_on = rest.last_with(half, ticks) >= ticks - kFeedGoesOnForS / kTickS && without.drivers != 0;
+    if (upload->has_history && upload->follows_feed && goes_on) return without;
+    // A few stragglers change the median a little either way.
+    if (5 * without.drivers > 6 * std::max(usual.drivers, 4 * kLeastQuorum)) usual = without;
+  }
+
+  const std::optional<LateCrowd> crowd = arrivals.late_crowd(earlier_minutes);
+  // Batches that were held up for a few minutes change nothing.
+  if (!crowd || (crowd->follows_feed && crowd->is_brief() && !crowd->has_history)) return usual;
+  // The median may not have it yet, and a few phones that are less late must not date the place meanwhile.
+  const bool is_outrun =
+      under_way.last_with(quarter_of(late_drivers), ticks).value_or(ticks) + 1 < under_way.last_with(1, ticks);
+  if (crowd->is_most && crowd->came_lately(slot_at(now())) && is_outrun && late_drivers > 2 * usual.drivers)
+    usual.drivers = late_drivers;
+  return usual;
 }
 
 void Places::count_sightings() {
@@ -317,14 +381,26 @@ void Places::count_sightings() {
   }
 }
 
+// Those in which a driver has been sighted over a minute late in this round.
+std::set<Square> Places::squares_heard_late() {
+  file_reports();
+  const int64_t late = (now() - kStarvedAfterS) << SquareCensus::kTagBits;
+  std::set<Square> squares;
+  for (const auto& [square, sightings] : heard_) {
+    if (!sightings.empty() && std::ranges::min(sightings) < late) squares.insert(square);
+  }
+  return squares;
+}
+
 void Places::close_round() {
+  const std::set<Square> heard_late = squares_heard_late();
   count_sightings();
   convert_old_fixes();
   learn_earlier_minutes();
   const BySquare<DriversByTick> ticks = ticks_in(first_recent_minute(), kRecentMinutes);
   std::optional<int64_t> newest;
   for (auto& [square, place] : places_) {
-    date(square, ticks, place);
+    date(square, ticks, heard_late, place);
     if (!place.undated) newest = std::max(newest, place.time);
   }
   if (newest) newest_ = stamp_from_ms(*newest * 1000);
@@ -332,8 +408,9 @@ void Places::close_round() {
 
   heard_.clear();
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
-  // A region that inherits this census may not have settled the last minute yet.
-  for (auto& [key, square] : census_) square.forget_before(now() - kFreshS, (first_open_minute() - 1) * 60 / kTickS);
+  arrivals_.clear();
+  for (auto& [key, square] : census_)
+    square.forget_before(now() - kFreshS, (now() / 60 - Arrivals::kMinutes) * 60 / kTickS);
   census_.erase_if([](const SquareCensus& square) { return square == SquareCensus{}; });
 }
 
@@ -360,15 +437,27 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
   return time_of_quorum(census, enough) > before ? sighted : until;
 }
 
-void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
+void Places::date(Square square, const BySquare<DriversByTick>& ticks, const std::set<Square>& heard_late,
+                  Place& place) {
   const std::vector<Square> near = squares_near(square);
   const DriversByTick under_way = total_in(near, ticks);
   const uint32_t quorum_before = quorum_of(place.usual);
-  find_usual(under_way, place);
+  const std::vector<const SquareCensus*> census = census_of(near);
+  const Usual usual = find_usual(near, under_way, place);
+  place.can_starve = place.set_drivers.value_or(usual.sure) >= SquareFeed::kSeveralDrivers;
+  place.usual = place.set_drivers.value_or(usual.drivers);
+  place.minutes =
+      place.set_drivers ? SquareFeed::kSettledMinutes : std::max<uint32_t>(usual.minutes, usual.drivers != 0);
 
   const std::optional<int64_t> before = place.time;
   const bool knows_usual = place.set_drivers || place.settled.old_fixes == 0;
-  const auto counted = knows_usual ? last_quorum(census_of(near), under_way, place.usual) : std::nullopt;
+  auto counted = knows_usual ? last_quorum(census, under_way, place.usual) : std::nullopt;
+  // Until a late crowd's first ticks are in, only its sightings tell that a few phones must not date the place.
+  const auto is_late = [&](Square one) { return heard_late.contains(one); };
+  if (usual.minutes == 0 && !place.set_drivers && std::ranges::any_of(near, is_late)) {
+    if (const auto crowd = time_of_crowd(census); crowd && *crowd < now() - kStarvedAfterS)
+      counted = std::min(counted, std::max(crowd, before));
+  }
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten, and the quorum is still much the
   // same.
@@ -416,11 +505,14 @@ bool Places::goes_on_after(Square square, int64_t fix_age_s) const {
 
 bool Places::may_be_old(int64_t age_s) const { return doubted_s(age_s) > kOldJamS; }
 
+// While its fixes keep coming, it stays and dates its place. One that only a step of the clocks has made old goes
+// sooner than others, as its place is marked meanwhile. Cars that still stood in it would have been heard by then.
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
   if (!may_be_old(jam_age_s)) return false;
   if (std::ranges::binary_search(vendor_squares_, square)) return true;
   const Place& place = place_at(square);
-  return jam_age_s > kOldJamS && !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;
+  const int64_t stands_s = jam_age_s > kOldJamS ? Spell::kStandsS : kDoubtedJamStandsS;
+  return !late_queues_.contains(square) && !place.undated && place.time > now() - jam_age_s + stands_s;
 }
 
 void Places::note_jams(const std::map<Square, int64_t>& ages_s) {

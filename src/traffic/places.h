@@ -3,12 +3,14 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/square.h"
 #include "base/timeline.h"
 #include "base/timers.h"
 #include "map/map.h"
+#include "traffic/arrivals.h"
 #include "traffic/by_square.h"
 #include "traffic/census.h"
 #include "traffic/usual_drivers.h"
@@ -39,8 +41,9 @@ enum class Worth : uint8_t {
 //    under way at once.
 //
 // Each fix counts at its own time, so neither the lifetimes of ids, nor the cuts of batches, nor lateness change the
-// drivers of any minute. Only a declared backfill counts for nothing. Lateness matters in two ways alone: overdue
-// drivers are usual at once, and what may have been one upload is usual only for an hour (see UsualDrivers::settle).
+// drivers of any minute. Only a declared backfill counts for nothing. The median cannot judge a crowd whose fixes come
+// late, as it is missing from the latest minutes. So such a crowd is usual at once, unless it looks like a backfill
+// beside a feed that goes on (see `find_usual`). What may have been one is not learned for good (UsualDrivers::settle).
 //
 // query/reply/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
@@ -122,6 +125,8 @@ class Places {
   // Whether a jam there must go, if its newest fix is that old. One that may stay is never in an unmarked answer for
   // over ten minutes, provided that `note_jams` hears of it.
   bool has_outlived(Square square, int64_t jam_age_s) const;
+  // Takes the places with a queue whose fixes keep coming, though they are that late.
+  void note_late_queues(std::set<Square> squares) { late_queues_ = std::move(squares); }
   // Takes the greatest such age in each place with a jam.
   void note_jams(const std::map<Square, int64_t>& ages_s);
   // What an earlier owner noted, or else the most that it can be.
@@ -142,6 +147,20 @@ class Places {
   }
 
  private:
+  // What the earlier of the open minutes add to the settled ones.
+  struct Earlier {
+    UsualDrivers usual;
+    uint32_t most_overdue = 0;
+    uint32_t late_drivers = 0;
+  };
+
+  struct Usual {
+    // The second includes the crowds that only age a place, and do not let it starve.
+    uint32_t sure = 0;
+    uint32_t drivers = 0;
+    uint32_t minutes = 0;
+  };
+
   // Times are seconds of the cluster's time.
   struct Place {
     std::optional<uint32_t> set_drivers;
@@ -149,9 +168,8 @@ class Places {
     std::vector<RegionId> neighbours;
     // This covers the minutes to which no late fix can add any more.
     UsualDrivers settled;
-    // With the earlier of the open minutes too, and their most overdue drivers. These two follow from the rest.
-    UsualDrivers earlier;
-    uint32_t earlier_overdue = 0;
+    // This follows from the rest.
+    Earlier earlier;
     // These two take all minutes into account.
     uint32_t usual = 0;
     uint32_t minutes = 0;
@@ -196,12 +214,18 @@ class Places {
   int64_t date_of_old_jam(Square square) const;
   void note_senders_lead();
   void convert_old_fixes();
-  void find_usual(const DriversByTick& under_way, Place& place) const;
+  Arrivals arrivals_in(std::span<const Square> squares);
+  DriversByTick ticks_without(const LateCrowd& crowd, std::span<const Square> squares, int64_t first_minute,
+                              int64_t minutes) const;
+  Earlier learn_earlier(const Place& place, const DriversByTick& under_way) const;
+  Usual learn_recent(const Place& place, const Earlier& earlier, const DriversByTick& under_way) const;
+  Usual find_usual(std::span<const Square> near, const DriversByTick& under_way, const Place& place);
   void file_reports();
   void count_sightings();
   std::optional<int64_t> last_quorum(std::span<const SquareCensus* const> census, const DriversByTick& under_way,
                                      uint32_t usual) const;
-  void date(Square square, const BySquare<DriversByTick>& ticks, Place& place);
+  std::set<Square> squares_heard_late();
+  void date(Square square, const BySquare<DriversByTick>& ticks, const std::set<Square>& heard_late, Place& place);
 
   map::Map map_;
   RegionId region_;
@@ -212,6 +236,7 @@ class Places {
   BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;
   std::vector<Square> vendor_squares_;
+  std::set<Square> late_queues_;
   // The squares that have had a fix in this round, with the sightings that the census has yet to take.
   BySquare<std::vector<int64_t>> heard_;
   std::vector<Sighted> sighted_;
@@ -225,6 +250,8 @@ class Places {
 
   FixRate fix_rate_;
   bool has_learned_earlier_ = false;
+  // These follow from the census. They are found when first needed, and dropped before it changes.
+  BySquare<Arrivals> arrivals_;
 
   Stamp now_;
   // The census lacks sightings up to this second that an earlier owner had.

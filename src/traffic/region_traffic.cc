@@ -190,6 +190,7 @@ class RegionTraffic::Parts {
 
   Estimate estimate_with_jams(Jams::Given given) {
     jams_->add(drivers_->review_silence(now().stamp));
+    places_.note_late_queues(jams_->late_queues());
     std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_, given);
     if (other_jams_) jammed.clear();
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {

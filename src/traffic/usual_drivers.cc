@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kDays = 7;
 constexpr int64_t kMinutesInDay = 24 * 60;
 constexpr size_t kMinutesInHour = 60;
+constexpr int64_t kLongestPause = 15;
 // An upload with no overdue fix covers less than this, with the leg before its first fix.
 constexpr uint32_t kLongestTimelyUpload = SquareCensus::kOverdueAfterS / 60 + 2;
 
@@ -49,55 +50,27 @@ bool are_few(uint32_t drivers, const UsualDrivers& usual, int64_t minute) {
   return drivers < quarter_of(median_of_days(usual.week, minute, most)) && drivers < quarter_of(usual.at(minute));
 }
 
-// Puts a minute's feed in place of the upload before it, if it is over a fifth larger. Beside prompt drivers, the
-// late ones may still be that upload's. A few of its minutes are kept, to outvote those that have both.
-void outgrow(uint32_t drivers, uint32_t prompt, std::vector<uint32_t>& hour) {
-  constexpr size_t kMostKept = 6;
-  const uint32_t upload = std::ranges::max(hour);
-  const uint32_t feed = prompt == 0 ? drivers : std::max(prompt, drivers - std::min(drivers, upload));
-  if (5 * feed > 6 * upload) hour.assign(std::min(hour.size(), kMostKept), feed);
-}
-
 }  // namespace
 
 uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, minute, median_of(hour)); }
 
 void UsualDrivers::settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set) {
-  constexpr int64_t kLongestPause = 15;
   if (minute <= last_minute) return;
   const auto [all, timely, prompt] = minutes.front();
-  if (is_much_overdue(int64_t{all} - timely, all)) {
+  if (is_much(int64_t{all} - timely, all)) {
     const int64_t step = minute - std::exchange(overdue_until, minute);
     overdue_minutes = step >= 0 && step <= kLongestPause ? overdue_minutes + step : 1;
   }
   // No upload covers more than an hour, as older fixes are rejected.
-  if (overdue_minutes > kMinutesInHour && minute - overdue_until <= kLongestPause) {
-    opening_minutes = 0;
-    return learn(minute, all, set);
-  }
+  if (std::cmp_greater(overdue_minutes_before(minute), kMinutesInHour)) return learn(minute, all, set);
   uint32_t borne_out = std::max(prompt, hour.empty() ? 0 : std::ranges::max(hour));
   for (const MinuteDrivers later : minutes | std::views::drop(kLongestTimelyUpload))
     borne_out = std::max(borne_out, later.timely);
-  learn_opening(minute, std::min(timely, borne_out), minutes.front(), set);
+  learn(minute, std::min(timely, borne_out), set);
 }
 
-void UsualDrivers::learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers lateness,
-                                 std::optional<uint32_t> set) {
-  // An upload's last fixes may be prompt. They fall in two minutes at most, and the feed's first comes next.
-  constexpr uint32_t kFromFirstPrompt = 3;
-  // Any feed's first batches may be late, and that must change no age.
-  constexpr uint32_t kShortestUpload = 4;
-  if (minute <= last_minute || drivers == 0) return;
-  if (minutes_learned == 0 && lateness.prompt == 0) opening_minutes = kLongestTimelyUpload + 1;
-  if (opening_minutes != 0) {
-    // One overdue minute is enough, as the others may have left the open hour.
-    const uint32_t timely_minutes = kLongestTimelyUpload + 1 - opening_minutes;
-    const bool is_long = timely_minutes >= kShortestUpload || minutes_learned > timely_minutes;
-    if (is_long && !hour.empty()) outgrow(drivers, lateness.prompt, hour);
-    if (lateness.prompt != 0) opening_minutes = std::min(opening_minutes, is_long ? kFromFirstPrompt : 0);
-    if (lateness.timely != 0 && opening_minutes != 0) --opening_minutes;
-  }
-  learn(minute, drivers, set);
+int64_t UsualDrivers::overdue_minutes_before(int64_t minute) const {
+  return minute - overdue_until <= kLongestPause ? overdue_minutes : 0;
 }
 
 void UsualDrivers::learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set) {

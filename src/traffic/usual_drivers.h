@@ -18,7 +18,7 @@ struct MinuteDrivers {
 };
 
 // Every feed has some phones that were out of reach for a while. So few hardly change a quorum.
-constexpr bool is_much_overdue(int64_t overdue, int64_t all) { return 10 * overdue > all; }
+constexpr bool is_much(int64_t late, int64_t all) { return 10 * late > all; }
 
 // The median, over the last seven days, of a place's drivers in the same half hour. A day on which it had none then, or
 // that is before its time, counts as the median of the last 60 minutes in which it had a quarter of the usual. So a
@@ -32,19 +32,16 @@ struct UsualDrivers {
   uint32_t at(int64_t minute) const;
   // Takes each minute once, in order. `set` is the operator's number, if there is one.
   void learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set);
-  // The same, but what one upload could have brought before a larger feed began does not outvote that feed, or its
-  // loss would pass as usual. `lateness` is that minute's, and matters only while `is_opening`.
-  void learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers lateness, std::optional<uint32_t> set);
-  bool is_opening() const { return minutes_learned == 0 || opening_minutes != 0; }
   // Learns the first of these minutes for good, once no fix can add to it. The rest are those that follow it.
   //
   // One upload looks like a sender that joined and failed. But what it brings cannot last for longer than it was late.
   // So such drivers are left out here, and the false mark that they may cause ends with the hour that they came in.
   void settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set);
+  // For how long overdue drivers had kept coming by that minute, which must be the first that is still open.
+  int64_t overdue_minutes_before(int64_t minute) const;
   void serialize(auto& serializer) {
     serializer(minutes_learned, last_minute, hour, week, pending_drivers, pending_minutes, overdue_minutes,
-               overdue_until);
-    serializer(old_fixes, opening_minutes);
+               overdue_until, old_fixes);
   }
 
   uint32_t minutes_learned = 0;
@@ -61,8 +58,6 @@ struct UsualDrivers {
   int64_t overdue_until = 0;
   // The usual fixes a minute of a place whose feed had failed under 0.8.0, until it is known how many one driver sends.
   uint32_t old_fixes = 0;
-  // While all that is learned could be one upload, how many more minutes with timely drivers that can stay true for.
-  uint32_t opening_minutes = 0;
 };
 
 constexpr uint32_t quarter_of(uint32_t drivers) { return (drivers + 3) / 4; }

@@ -15,13 +15,17 @@ class Feed(ClusterTest):
     node_flags = ("--degraded-after", 30)
     has_parked_phone = False
 
-    def start_feed(self):
+    def start_sending(self):
         self.cars = 400
+        self.sent_s = 0
         stopped = threading.Event()
         sender = threading.Thread(target=self.send, args=[stopped])
         sender.start()
         self.addCleanup(sender.join)
         self.addCleanup(stopped.set)
+
+    def start_feed(self):
+        self.start_sending()
         wait_for("a fresh city", lambda: not self.reason(self.city, target=self.city))
 
     def send(self, stopped):
@@ -37,6 +41,7 @@ class Feed(ClusterTest):
             if probes:
                 now = int((start + second) * 1000)
                 self.call("PushProbes", {"probes": [{**probe, "unixMs": now} for probe in probes]})
+            self.sent_s = second
 
     def reason(self, *sources, target):
         reply = self.call("Matrix", {"sources": sources, "targets": [target]})
@@ -141,13 +146,20 @@ class Backfills(Feed):
         self.assertEqual(totals["accepted"], len(broker.logs[0]))
         return totals["receipt"]
 
-    def test_only_an_undeclared_one_marks_a_whole_feed(self):
-        self.start_feed()
+    def test_only_an_undeclared_one_from_before_a_whole_feed_marks_it(self):
         reply = self.call("PushProbes", {"probes": self.old_trips("json"), "backfill": True, "sender": "depot"})
-        self.assertEqual(self.reason_once_covered(reply["receipt"]), "")
-        self.assertEqual(self.reason_once_covered(self.push_file("file")), "")
-        self.assertEqual(self.reason_once_covered(self.push_topic("topic")), "")
-        self.assertNotEqual(self.reason_once_covered(self.push_file("late", "--no-backfill")), "")
+        receipts = [reply["receipt"], self.push_file("file"), self.push_topic("topic")]
+        self.start_feed()
+        for receipt in receipts:
+            self.assertEqual(self.reason_once_covered(receipt), "")
+
+
+class UndeclaredBackfills(Backfills):
+    def test_only_an_undeclared_one_from_before_a_whole_feed_marks_it(self):
+        receipt = self.push_file("late", "--no-backfill")
+        self.start_sending()
+        wait_for("the feed", lambda: self.sent_s > 100)
+        self.assertNotEqual(self.reason_once_covered(receipt), "")
 
 
 class SeveralRegions(Feed):

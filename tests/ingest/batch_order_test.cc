@@ -44,13 +44,13 @@ INSTANTIATE_TEST_SUITE_P(, BackwardUploads, testing::Values(80, 120, 240), testi
 // The parameters are how long ago the upload ends, and its length, in seconds.
 class OldFixes : public FedTowns, public testing::WithParamInterface<std::pair<int, int>> {};
 
-TEST_P(OldFixes, NoBackfillOfThemAgesAFeedOfOverTwentyMinutesEvenIfSentAgain) {
+TEST_P(OldFixes, NoUploadOfThemAgesAFeedOfOverTwentyMinutesEvenIfSentAgain) {
   const auto [late_s, history_s] = GetParam();
   fleets_ = {{'D', {5}}};
   run_for(21min);
-  upload('E', {.cars = 100, .late_s = late_s, .is_backfill = true}, history_s);
+  upload('E', {.cars = 100, .late_s = late_s}, history_s);
   EXPECT_LT(ages_during(90s, 'D').second, 15);
-  upload('E', {.cars = 100, .late_s = late_s + 91, .is_backfill = true}, history_s);
+  upload('E', {.cars = 100, .late_s = late_s + 91}, history_s);
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
 

@@ -84,7 +84,7 @@ void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part)
     int64_t east_m = fleet.is_parked ? 300 * car : ((second - waited_s % 90) * fleet.speed_m_s + car * 37) % 900;
     if (fleet.queues_from) {
       const int64_t halt_m = 500 - 8 * car;
-      east_m = std::min((second_ - ago_s - *fleet.queues_from - 3 * car) * 10, halt_m);
+      east_m = std::min((second_ - fleet.late_s - ago_s - *fleet.queues_from - 3 * car) * 10, halt_m);
       fix.speed_m_s = east_m < halt_m ? 10 : 0;
     }
     fix.place = Plane{town_.place(mark)}.to_coordinate({static_cast<double>(east_m), 0});

@@ -64,8 +64,7 @@ TEST_P(RareLateBatches, MarkALivingPlaceWithNoBreak) {
   run_for(2s * every_s);
   for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(13min, 'D').first, 600) << owner;
   fleets_.erase('E');
-  // It has not outlasted a backfill, so it is missed only while its fixes are of the last hour.
-  run_for(65min - 1s * late_s);
+  run_for(13min);
   EXPECT_LT(age_s('D'), 6);
 }
 

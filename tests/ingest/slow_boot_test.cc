@@ -99,6 +99,15 @@ TEST_F(SlowBoot, MarksAJamThatWasHeardBeforeTheCorrectionUntilItIsHeardAgain) {
   EXPECT_TRUE(has_fresh_jam());
 }
 
+TEST_F(SlowBoot, EndsThatMarkOnceTheFeedHasGoneOnWithoutTheJamsCars) {
+  fleets_ = {{'D', {200}}};
+  restart();
+  put_right(11min);
+  run_for(25s);
+  EXPECT_FALSE(has_jam());
+  EXPECT_LT(ages_during(10min, 'E').second, 6);
+}
+
 TEST_F(SlowBoot, AgesATownThatSentOnlyKeptFixes) {
   fleets_ = {{'A', {200}}};
   run_for(2min);

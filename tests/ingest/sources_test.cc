@@ -266,10 +266,7 @@ TEST_P(SourcesOnSeeds, NoAnswerIsYoungerThanWhatItsSpeedsRestOn) {
   step_clocks(-error_);
   set_fleets(true, true);
   cluster_->drivers.kmh = 24;
-  // A jam that a step of the clocks has aged marks its place until it is ten minutes old.
-  const Instant healed = world().now();
-  watch(60s);
-  while (!watch(10s) && !HasFailure()) ASSERT_LT(world().now(), healed + 11min) << last_mark_;
+  EXPECT_TRUE(watch(90s)) << last_mark_;
 }
 
 // Few of those stories stay long where vendors date the place, so these begin there, or just before.

@@ -1,8 +1,9 @@
-// Programs that were written for 0.10.0 declare no backfill. These are the uploads that are declared in Uploads and
-// OldFixes. Undeclared, they may mark a healthy place, but only until their newest fix is 65 minutes old.
+// Programs that were written for 0.10.0 declare no backfill. Their uploads mark a healthy place only if they begin with
+// its feed, or come again and again, and then only until their newest fix is 65 minutes old.
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -105,6 +106,20 @@ TEST_P(SmallUploadInAYoungPlace, HidesNoLoss) {
 
 INSTANTIATE_TEST_SUITE_P(, SmallUploadInAYoungPlace, testing::ValuesIn(simulation::seeds(16)),
                          testing::PrintToStringParamName());
+// In these, the feed is late too, and brings more in each batch than the upload does.
+INSTANTIATE_TEST_SUITE_P(BesideALateFeed, SmallUploadInAYoungPlace, testing::Values(22, 34, 43, 65, 69),
+                         testing::PrintToStringParamName());
+
+using ShortUpload = FedTowns;
+
+TEST_F(ShortUpload, HidesNoLossOfAFeedThatIsYoungerThanItIsLong) {
+  fleets_ = {{'D', {100}}};
+  upload('E', {5}, 280);
+  run_for(150s);
+  fleets_['D'].cars = 12;
+  run_for(11min);
+  test::expect_known_bug("short-upload-hides-young-loss", age_s('D') > 600);
+}
 
 }  // namespace
 }  // namespace kestrel::ingest

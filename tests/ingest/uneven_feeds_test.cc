@@ -2,7 +2,6 @@
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "simulation/world/world.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -39,6 +38,15 @@ TEST_F(Bursts, OneInAFeedThatHasJustGrownDoesNotAgeIt) {
   run_for(10s);
   fleets_['A'] = {400};
   EXPECT_LT(ages_during(150s, 'A').second, 6);
+}
+
+TEST_F(Bursts, AShortOneInAFeedThatIsAlwaysLateDoesNotAgeIt) {
+  fleets_['A'] = {.cars = 40, .late_s = 45};
+  run_for(15min);
+  fleets_['B'] = {.cars = 240, .late_s = 45};
+  run_for(15s);
+  fleets_.erase('B');
+  EXPECT_LT(ages_during(25min, 'A').second, 55);
 }
 
 TEST_F(Bursts, ThatKeepComingNeverAgeAHealthyFeed) {
@@ -506,9 +514,7 @@ TEST_P(YoungLateFeed, IsThatOldIfAllClocksAreRight) {
 TEST_P(YoungLateFeed, IsNotHiddenByAFewWrongClocks) {
   // Every age beyond ten minutes is marked.
   const int right_s = std::min(GetParam(), 601);
-  least_age_s_with_wrong_clocks(40s);
-  test::expect_known_bug("young-late-feed-looks-prompt", least_age_s_with_wrong_clocks(140s) >= right_s);
-  EXPECT_GE(least_age_s_with_wrong_clocks(5min), right_s);
+  EXPECT_GE(least_age_s_with_wrong_clocks(8min), right_s);
 }
 
 TEST_P(YoungLateFeed, IsNotHiddenByThemIfItsUsualDriversAreSet) {
@@ -540,7 +546,7 @@ TEST_F(LateFeed, WhoseNewestChunksComeFirstIsNotHiddenByPromptCars) {
   EXPECT_GT(ages_during(30min, 'D').first, 195);
 }
 
-// These uploads are declared as backfills, unless they are a feed. RecutFeed bounds the marks of undeclared ones.
+// An upload must be declared if it begins with the feed, or comes again and again. RecutFeed bounds its mark otherwise.
 using Uploads = FedTowns;
 
 TEST_F(Uploads, ASmallFeedThatBeganWithItsBacklogIsFresh) {
@@ -565,7 +571,7 @@ TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes) {
   fleets_ = {{'D', {40}}};
   run_for(75s);
   ASSERT_LT(age_s('D'), 6);
-  fleets_['E'] = {.cars = 320, .late_s = 900, .is_backfill = true};
+  fleets_['E'] = {.cars = 320, .late_s = 900};
   for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_LT(ages_during(2min, 'D').second, 6) << owner;
   fleets_.erase('E');
   EXPECT_LT(ages_during(30min, 'D').second, 6);
@@ -583,9 +589,9 @@ TEST_F(Uploads, ShortOnesThatComeNowAndThenAreNoLateFeed) {
 TEST_F(Uploads, TwoOfTheSameCarsDoNotAgeAWholeFeed) {
   fleets_ = {{'D', {12}}};
   run_for(110s);
-  upload('E', {.cars = 80, .late_s = 2510, .is_backfill = true}, 600);
+  upload('E', {.cars = 80, .late_s = 2510}, 600);
   EXPECT_LT(ages_during(9min, 'D').second, 15);
-  upload('E', {.cars = 80, .late_s = 2450, .is_backfill = true}, 600);
+  upload('E', {.cars = 80, .late_s = 2450}, 600);
   EXPECT_LT(ages_during(12min, 'D').second, 15);
   EXPECT_LT(ages_during(20min, 'D').second, 15);
 }
@@ -621,7 +627,7 @@ TEST_F(Uploads, ABackfillThatReachesThePresentNeverAgesAFeedThatBeganBeforeIt) {
   run_for(21min);
   // An hour is pushed in three minutes.
   for (int late_s = 3420; late_s >= 0; late_s -= 95) {
-    upload('E', {.cars = 200, .late_s = late_s, .is_backfill = true}, 100);
+    upload('E', {.cars = 200, .late_s = late_s}, 100);
     run_for(4s);
   }
   EXPECT_LT(ages_during(40min, 'D').second, 6);
@@ -640,7 +646,7 @@ TEST_F(Uploads, HistoryThatHasKeptComingForHoursIsAFeedWhoseLossShows) {
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {
   fleets_ = {{'D', {5}}};
   run_for(20min);
-  upload('E', {.cars = 100, .late_s = 200, .is_backfill = true}, 500);
+  upload('E', {.cars = 100, .late_s = 200}, 500);
   take_over();
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
@@ -648,14 +654,14 @@ TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {
 TEST_F(Uploads, OneThatCoversMostOfAYoungFeedsLifeDoesNotAgeIt) {
   fleets_ = {{'D', {5}}};
   run_for(12min);
-  upload('E', {.cars = 100, .is_backfill = true}, 500);
+  upload('E', {.cars = 100}, 500);
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
 
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatHadRunForLongerBeforeIt) {
   fleets_ = {{'D', {5}}};
   run_for(25min);
-  upload('E', {.cars = 100, .late_s = 200, .is_backfill = true}, 500);
+  upload('E', {.cars = 100, .late_s = 200}, 500);
   take_over();
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }

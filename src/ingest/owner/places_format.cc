@@ -77,8 +77,7 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .pending_minutes = in.pending_minutes(),
                                          .overdue_minutes = in.history_minutes(),
                                          .overdue_until = in.history_until(),
-                                         .old_fixes = in.old_fixes(),
-                                         .opening_minutes = in.opening_minutes()};
+                                         .old_fixes = in.old_fixes()};
   }
   for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_stamp_s();
   if (stored.has_senders_lead_ms()) memory.senders_lead_ms = stored.senders_lead_ms();
@@ -101,7 +100,6 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.set_history_minutes(usual.overdue_minutes);
     out.set_history_until(usual.overdue_until);
     out.set_old_fixes(usual.old_fixes);
-    out.set_opening_minutes(usual.opening_minutes);
   }
   for (const auto& [square, heard] : memory.jam_heard) {
     pb::PlacesMemory::Jam& jam = *stored.add_jams();

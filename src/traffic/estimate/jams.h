@@ -48,6 +48,7 @@ class Jams {
   bool is_on_ramp(const Passage& passage) const { return spells_.is_on_ramp(passage); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
   int32_t now() const { return spells_.now(); }
+  std::set<Square> late_queues() const { return spells_.late_queues(); }
   const Corridors& corridors() const { return corridors_; }
 
   // Goes on from an earlier estimate. Call it first.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -43,6 +44,8 @@ class Spells {
   // Drops what is disproved or too old.
   Reviewed review(const Places& places, const WasJammed& was_jammed);
   Reviewed reviewed() const;
+  // Returns the squares that Places::note_late_queues takes.
+  std::set<Square> late_queues() const;
   // Returns all spells, with times that count from the present.
   std::vector<Spell> all() const;
   // Returns the ended spells that a batch could repeat. Their times count from the present too.

@@ -10,6 +10,8 @@ namespace {
 // A longer step of time is an outage, in which nobody could have seen a jam. An owner that catches up takes short
 // steps, however seldom it reviews.
 constexpr int32_t kLongestRoundS = 15;
+// The fixes of a spell that was received within this time may keep coming, however late they are.
+constexpr int32_t kKeepsComingS = 45;
 
 // A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
 // and nobody else has come.
@@ -30,7 +32,9 @@ bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) c
   bool has_feed_failed = false;
   if (std::max(spell.silent_s, elapsed_s) > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
-    if (places.has_outlived(square, now() - spell.heard))
+    // One that is only doubted is kept, though its jam is left out, as its car may yet be heard again.
+    const bool is_old = 1s * (now() - spell.heard) > Places::kOldAfter && spell.received < now() - kKeepsComingS;
+    if (is_old && places.has_outlived(square, now() - spell.heard))
       spell.silent_s = std::max<float>(spell.silent_s, Spell::kStandsS + 1);
     if (places.is_starved(square)) {
       share = 0;
@@ -106,6 +110,18 @@ Spells::Reviewed Spells::reviewed() const {
   Reviewed reviewed;
   for (const Entry& entry : entries_) reviewed.add(entry.spell);
   return reviewed;
+}
+
+std::set<Square> Spells::late_queues() const {
+  std::set<Square> squares;
+  for (const Entry& entry : entries_) {
+    const Spell& spell = entry.spell;
+    if (1s * (now() - spell.heard) <= Places::kOldAfter || spell.got_away) continue;
+    if (spell.lag_s() == 0 || spell.received < now() - kKeepsComingS) continue;
+    for (const Spell::Mark& mark : spell.marks)
+      squares.insert(Square::at(map_.junction(map_.segment(segments_[mark.index]).tail)));
+  }
+  return squares;
 }
 
 Spells::Reviewed Spells::review(const Places& places, const WasJammed& was_jammed) {

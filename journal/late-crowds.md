@@ -1,0 +1,65 @@
+# An upload comes at once, and a feed keeps coming
+
+## The problem
+
+0.11.0 judged a place [by the fixes' own times alone](feeds.md). By those, an upload, a late feed and a lost feed can be the same input, so it erred both ways.
+[A new feed that was 640 s late](bugs/young-late-feed-looks-prompt.md) passed as fresh for a minute, and [an undeclared upload](bugs/traffic-backfill-degrades-live-feed.md) degraded a healthy town for 65 minutes.
+
+## The rule
+
+**A late crowd is left out only if it looks like a backfill, and the feed that was there before it goes on. Otherwise the usual drivers are the most that there can be, with it or without.**
+
+It looks like a backfill if it has history, which is fixes that are over five minutes late, and all of it came within ten minutes. So does an overdue crowd that has ended within about an hour.
+The feed goes on if half of its usual drivers, and at least three, were under way in the last five minutes. An upload is never learned for good.
+
+Each late count's name now has the half minute in which it came. So the census still merges in any order, and no owner keeps a state of its own. `Arrivals` sums the counts by that time, and finds the largest crowd.
+An earlier release takes such a name for just another counter, and its own late counts are never left out.
+
+This deleted `learn_opening`, `outgrow` and the stored `opening_minutes`. But it added more than it deleted: the two rules of 0.11.0 for overdue drivers and for settling stay, as the fallback for what is in doubt.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| What tells a new, late feed | The largest crowd heard, by own times | Not built. A burst in a feed's first minute has the same fixes, and must not mark |
+| | [Late ticks count at once](../experiments/late_opening.patch) | Changed ages on 7 of 48 seeds of `Ages.AreTheSame*` |
+| | A crowd that came late and lately counts at once | Changed ages on 9 of 12 seeds |
+| | Only if it has brought three quarters of all since it began, and a few phones are ahead of it | Chosen. None of 120 |
+| How large that crowd is | Its largest tick | By reading, a short burst in a feed that is always late would mark for 22 minutes |
+| | The mean of its ticks, each weighed by its drivers | Chosen |
+| Before the crowd's first tick | Its sightings set the usual drivers | A crowd that only passed marked a place at its edge, on 4 of 30 seeds of `TripsOnSeeds` |
+| | They hold the place's time back, in a round in which late ones came | Chosen |
+| What is an upload | The largest late crowd, if it has history | A small upload hid the loss of a feed that was 45 s late, on 12 of 68 seeds |
+| | The largest crowd of history | Chosen |
+| When the feed goes on | A quarter of it is under way | With 95% of the cabs late, the marked pickups fell from 99.94% to 99.88%, as one cab was a quarter in the outskirts |
+| | Half of it, and three | Chosen |
+| Where the time of arrival is kept | With each place | Not built. It depends on rounds and on the order of neighbours' news, and must be carried over maps |
+
+## What it costs
+
+- A sender that is over 11 minutes late, and joins a living feed, is marked from its tenth minute and not at once. Until then it cannot be told from a backfill, and answers rest on as many drivers as before.
+  If it is lost within the hour, the mark ends within minutes.
+- A census keeps seven more minutes of counts, and a late feed has a count for each half minute in which a tick's fixes came.
+- After a move between an owner of 0.11.0 and a newer one, a neighbour may count the late drivers of the replayed seconds under both names.
+
+## Measurements
+
+`kestrel_bench feed-loss` ran on San Francisco's cabs before and after, by cab and with an id for each fare. The healthy feed and both losses gave the same figures to the last digit.
+
+| Marked pickups with 95% of the cabs 12 minutes late | First week | Second week | By fare: first week | Second week |
+|---|---|---|---|---|
+| Before | 99.942% | 99.912% | 99.941% | 99.956% |
+| After | 99.942% | 99.866% | 99.930% | 99.954% |
+
+That run is mostly the closing of rounds, and its CPU time rose from 460 and 470 s to 550 and 568 s, on a busy machine.
+On real processes, a new feed was 640 s late, with one car in 30 that was 560 s late and one in 30 that was 740 s late. 0.11.0 gave unmarked answers from second 10 to 74, and this change gave none.
+
+## What stays
+
+- An upload that comes in a feed's first 90 s, or comes again after ten minutes, is in doubt and marks as before. So four tests of `Bursts` and `Uploads` still declare theirs. The others that 0.11.0 had to declare no longer do.
+- [An upload of under six minutes](bugs/short-upload-hides-young-loss.md) is not recognized.
+
+## Tests
+
+`LateCrowds` draws feeds, wrong clocks, uploads and late senders, amid takeovers and switches of maps, and compares a town with a twin that hears no such crowd.
+It passed on 120 seeds, as did `Ages.AreTheSame*` and `SmallUploadInAYoungPlace`, whose scenes are unchanged.

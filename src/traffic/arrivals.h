@@ -1,0 +1,67 @@
+// When the fixes of some squares came. An upload, a late feed and a feed that was lost can all have the same fixes, by
+// their own times. They differ in that an upload comes all at once, while a feed keeps coming.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "traffic/census.h"
+
+namespace kestrel::traffic {
+
+// The largest of the latest arrivals of late fixes, taken together. Times are slots, as in SquareCensus.
+struct LateCrowd {
+  // Whether it came within ten minutes. A feed that is so young cannot yet be told from a backfill.
+  bool is_brief() const;
+  bool came_lately(int64_t now_slot) const;
+  // Whether it was overdue, lasted no longer than a backfill can, and has been silent for clearly longer than between
+  // any two of its batches.
+  bool was_backfill(int64_t now_slot) const;
+  // Whether the fixes behind a census's count came with it.
+  bool brought(int32_t tick, uint32_t name) const;
+
+  int64_t first = 0;
+  int64_t last = 0;
+  int64_t longest_pause = 0;
+  // This includes what it sent before the census begins.
+  int64_t lasted = 0;
+  // Each is set if that holds for much of all that came late with it.
+  bool has_history = false;
+  bool is_overdue = false;
+  // Whether it has brought three quarters of all that has come since it began to.
+  bool is_most = false;
+  // Whether several other drivers had been heard before it began to come.
+  bool follows_feed = false;
+};
+
+class Arrivals {
+ public:
+  // A census must keep its ticks for so long. That covers an upload's history until all the rest of it is settled.
+  static constexpr int64_t kMinutes = 71;
+
+  Arrivals() = default;
+  Arrivals(const SquareCensus& square, int64_t now_slot);
+
+  // Takes other squares at the same time.
+  void add(const Arrivals& other);
+  // The second goes by *history* alone, which is fixes that are later than ordinary delays make them. Both take for how
+  // long overdue drivers had kept coming before the open minutes.
+  std::optional<LateCrowd> late_crowd(int64_t earlier_minutes) const { return crowd_by(&Slot::late, earlier_minutes); }
+  std::optional<LateCrowd> upload(int64_t earlier_minutes) const { return crowd_by(&Slot::history, earlier_minutes); }
+
+ private:
+  // The sums of the counts that came in one slot. Each includes those after it.
+  struct Slot {
+    uint32_t all = 0;
+    uint32_t late = 0;
+    uint32_t history = 0;
+    uint32_t overdue = 0;
+  };
+
+  std::optional<LateCrowd> crowd_by(uint32_t Slot::* size, int64_t earlier_minutes) const;
+
+  int64_t first_slot_ = 0;
+  std::array<Slot, (kMinutes + 1) * SquareCensus::kSlotsPerMinute> slots_;
+};
+
+}  // namespace kestrel::traffic
