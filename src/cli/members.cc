@@ -24,6 +24,7 @@ struct Options {
   std::optional<std::filesystem::path> backup;
   double timeout_s = 0;
   bool accepts_loss = false;
+  bool accepts_unsafe_disks = false;
   bool json = false;
   CredentialOptions credentials;
 };
@@ -89,11 +90,13 @@ int init(const Options& options) {
   std::optional<Restore> restore;
   if (options.backup) restore.emplace(*options.backup, options.ingest, timeout, options.accepts_loss);
   Caller caller{options};
-  bool made =
-      restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
+  const auto found = [&](std::optional<uint64_t> backup_hash) {
+    return caller.run(store::init(caller.scope, options.ingest, timeout, backup_hash, options.accepts_unsafe_disks));
+  };
+  bool made = restore ? restore->await_nodes(caller.thread) : found({});
   if (restore) {
     // Of a cluster that has begun, this only checks that it was made for this backup.
-    caller.run(store::init(caller.scope, options.ingest, timeout, restore->hash()));
+    found(restore->hash());
     made = made && restore->finish(caller.thread);
   }
   const char* success = restore ? "Restored the backup." : "Made a new cluster.";
@@ -226,6 +229,11 @@ void add_init_options(CLI::App& app, Options& options) {
   // when there is none. See journal/one-list-of-what-is-confirmed.md.
   app.add_flag("--accept-data-loss", options.accepts_loss, "Restore a backup though a part of it is missing")
       ->needs(from);
+  // Lets a cluster begin on a throwaway machine. It is off, as a power cut can then lose confirmed data. Give it for
+  // trials and tests. See journal/bugs/store-power-cut-damages-table-without-journal.md.
+  app.add_flag("--accept-unsafe-disk", options.accepts_unsafe_disks,
+               "Go on though a node's data is in memory, or on a file system with no journal")
+      ->envname("KESTREL_ACCEPT_UNSAFE_DISK");
 }
 
 void add_list_options(CLI::App& app, Options& options) {

@@ -44,6 +44,17 @@ Result<> check_made_for(uint64_t backup_hash, const pb::Roster& roster) {
                origin_of(roster.cluster()) == Origin::kBackup ? "another backup or by release 0.9.0" : "no backup");
 }
 
+Result<> check_disks_are_safe(const Hellos& hellos) {
+  for (const Result<pb::HelloReply>& hello : hellos) {
+    if (hello->disk_danger().empty()) continue;
+    return error(Code::kFailedPrecondition,
+                 "{}: {}, so a power cut can lose confirmed data. Use XFS or an ext4 with a journal, or for a trial "
+                 "give --accept-unsafe-disk",
+                 hello->roster().url(), hello->disk_danger());
+  }
+  return {};
+}
+
 bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }
 
 // Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
@@ -97,7 +108,7 @@ net::Task<bool> is_copying(net::Scope& scope, std::string url, std::optional<uin
 }  // namespace
 
 net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout,
-                             std::optional<uint64_t> backup_hash) {
+                             std::optional<uint64_t> backup_hash, bool accepts_unsafe_disks) {
   const Result<Members> members = parse_members(urls);
   if (!members) co_return error_of(members);
   urls = urls_of(*members);
@@ -126,6 +137,7 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
         co_return error(Code::kFailedPrecondition, "{} is {}; start it at that address, or empty its data folder",
                         (*moved)->roster().url(), (*moved)->state());
       }
+      if (const Result<> safe = check_disks_are_safe(hellos); !safe && !accepts_unsafe_disks) co_return error_of(safe);
       co_await found_cluster(scope, urls, hellos, backup_hash);
       founded = true;
       ready = error(Code::kUnavailable, "the ingest nodes did not take up the new cluster");

@@ -13,8 +13,9 @@ namespace kestrel::store {
 // Makes a cluster of the ingest nodes at `urls`, which must all be up within `timeout`, and waits until they count.
 // Gives false, and changes nothing, if any of them already holds a cluster's data; so it is safe to repeat.
 // A cluster that is to begin with a backup has part of its hash in its id, and this fails if theirs has not.
+// Unless it `accepts_unsafe_disks`, it makes no cluster on a disk from which a power cut can take synced writes.
 net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout,
-                             std::optional<uint64_t> backup_hash = {});
+                             std::optional<uint64_t> backup_hash = {}, bool accepts_unsafe_disks = true);
 
 // Makes `members` the ingest nodes, under load, through any of the present ones at `urls`. It needs a majority of the
 // old and of the new, and every added node. If it is interrupted, run it again. The timeout starts again

@@ -1,7 +1,9 @@
 """Ingest nodes with anchors, whose volumes are restored or who are salvaged apart."""
 
+import os
 import shutil
 import signal
+import tempfile
 import time
 import unittest
 from unittest import mock
@@ -178,6 +180,19 @@ class DefaultAnchors(Nodes):
         self.start("i0")
         wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
         self.assertNotIn("went on from an old copy", run("status", "--url", self.url("i1")).stdout)
+
+
+class UnsafeDisk(Nodes):
+    def test_init_refuses_it_unless_it_is_told(self):
+        (self.folder / "i0").symlink_to(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.start("i0", ingest=("i0",))
+        self.addCleanup(self.kill, "i0")
+        with mock.patch.dict(os.environ):
+            del os.environ["KESTREL_ACCEPT_UNSAFE_DISK"]
+            init = ("init", "--ingest", self.url("i0"))
+            self.assertIn("a power cut can lose confirmed data", run(*init).stderr)
+            self.assertIn("Made a new cluster", run(*init, "--accept-unsafe-disk").stdout)
+            self.assertIn("nothing was changed", run(*init).stdout)
 
 
 if __name__ == "__main__":

@@ -121,7 +121,9 @@ class Chart(KubernetesTest, ContainerTest):
         succeed("map", "build", osm, "--out", town)
         self.start("maps", sys.executable, "-m", "http.server", "--directory", self.folder, "--bind", HOST, 8000)
         helm = [TOOLS / "helm", self.config]
-        output_of(*helm, "install", "eta", CHART, "--set", f"{VALUES},{security},balancer.replicas=1")
+        output_of(
+            *helm, "install", "eta", CHART, "--set", f"{VALUES},{security},balancer.replicas=1,acceptUnsafeDisk=true"
+        )
 
         first = self.run_new_pods(11)
         self.assertEqual([pod["process"].wait(PATIENCE_S) for pod in first if role_of(pod) == "init"], [0])

@@ -26,6 +26,8 @@ locks = collections.deque(maxlen=2)
 state = tempfile.TemporaryDirectory(prefix="kestrel-state-")
 atexit.register(state.cleanup)
 os.environ["XDG_STATE_HOME"] = state.name
+# A test machine's disk may have no journal.
+os.environ["KESTREL_ACCEPT_UNSAFE_DISK"] = "1"
 LOCAL_SECRET = Path(state.name) / "kestrel/secret"
 # A node that is down, or that ends during a call or its handshake, raises any of these in its caller.
 BROKEN_OFF = (ConnectionError, http.client.IncompleteRead, ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)

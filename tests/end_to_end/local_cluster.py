@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import secrets
 import signal
 import subprocess
@@ -16,6 +17,8 @@ from links import HOST, Links
 # A node's own port and its proxy's.
 PORTS_OF_NODE = 2
 PATIENCE_S = 120
+# The machine's disk may have no journal. Earlier releases would refuse the flag that says the same.
+os.environ["KESTREL_ACCEPT_UNSAFE_DISK"] = "1"
 
 
 @dataclass

@@ -11,6 +11,8 @@ PROJECT = Path(__file__).resolve().parents[2]
 KESTREL = os.path.abspath(os.environ.get("KESTREL", PROJECT / "build/release/kestrel"))
 # Has HAProxy, the two oracles and the library that shifts a calendar.
 BUILD = Path(os.environ.get("KESTREL_BUILD", PROJECT / "build/release")).resolve()
+# The ingest nodes' disks are in memory.
+os.environ["KESTREL_ACCEPT_UNSAFE_DISK"] = "1"
 # CTest's code for a test that cannot run here.
 SKIPPED = 77
 # Not a promise, but more than the busiest machine needs.

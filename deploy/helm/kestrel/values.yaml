@@ -18,6 +18,8 @@ trustedNetwork: false
 callersKey: ""
 # Makes a new cluster on install. Turn it off to restore a backup.
 init: true
+# Lets `kestrel init` go on though a power cut can lose data on the ingest nodes' volumes. It is only for trials.
+acceptUnsafeDisk: false
 # Metrics that query nodes have ready before any call asks, such as no-toll. See docs/departures.md.
 keepMetrics: []
 # Further flags for every `kestrel node`.

@@ -27,6 +27,7 @@ metadata:
   name: {{ .Release.Name }}-init
 spec:
   {{- $words := list "init" "--timeout=3600" "--ingest" (include "ingestUrls" .) }}
+  {{- if .Values.acceptUnsafeDisk }}{{ $words = append $words "--accept-unsafe-disk" }}{{ end }}
   {{- /* The backups' claim may be bound only once a pod uses it, and `helm install --wait` waits for that. */}}
   {{- $claim := dict "persistentVolumeClaim" (dict "claimName" (print .Release.Name "-backup")) }}
   {{- $volume := ternary (dict "emptyDir" dict) $claim (empty .Values.backup.schedule) }}
