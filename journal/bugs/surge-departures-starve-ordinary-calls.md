@@ -6,6 +6,6 @@ Status: fixed. Found by a tester (a model).
 
 **Cause.** Slots were offered the labels' memory and a third of the pages, and took that at once. The labels went one or two stagings later, and the pages were in use.
 
-**Fix.** A part is charged to [one budget](../charged-before-taken.md) before it is made, and waits until labels have really gone. All held pages count. Departures that do not fit get `resource_exhausted`, which here is a fifth of their trips.
+**Fix.** A part is charged to [one budget](../charged-before-taken.md) before it is made, and waits until labels have really gone. All held pages count. Departures that do not fit get `resource_exhausted`, which here is up to a fifth of their trips.
 
 **Test.** `Engine.MakesNoSlotUntilLabelsHaveLeftItRoom` and `MeasuredMemory.AMetricGetsTheLabelsMemoryOnlyOnceTheyHaveGone`.

@@ -10,6 +10,8 @@ namespace {
 
 // A use that is refused asks for this part of the limit more, so that one which grows is not refused at every step.
 constexpr uint64_t kStepsOfDemand = 16;
+// A slot of the whole map only just fits a node of the advised size, so less is kept free at the cost of metrics.
+constexpr uint64_t kMostKeptFromMetrics = 128 << 20;
 
 }  // namespace
 
@@ -45,12 +47,13 @@ uint64_t MemoryBudget::share(Use use) const {
   return share_of(use);
 }
 
-// Requests cannot wait for others to give way, so their floor is always kept free for them. Later uses do not give
+// Requests cannot wait for others to give way, so some memory is always kept free for them. Later uses do not give
 // way within their own floors.
 uint64_t MemoryBudget::share_of(Use use) const {
+  const uint64_t for_requests = std::min(floor(Use::kRequests), use == Use::kMetrics ? kMostKeptFromMetrics : limit_);
   uint64_t of_others = base_peak_.value();
   for (size_t i = 0; i < static_cast<size_t>(use); ++i) {
-    const uint64_t kept_free = static_cast<Use>(i) == Use::kRequests ? floor(Use::kRequests) : 0;
+    const uint64_t kept_free = static_cast<Use>(i) == Use::kRequests ? for_requests : 0;
     of_others += std::max({accounts_.at(i).demand, accounts_.at(i).earlier_demand.value(), kept_free});
   }
   for (size_t i = static_cast<size_t>(use) + 1; i < kUses; ++i)

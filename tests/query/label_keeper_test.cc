@@ -133,11 +133,20 @@ TEST_F(MeasuredMemory, AMetricGetsTheLabelsMemoryOnlyOnceTheyHaveGone) {
 TEST(MemoryAccount, TheBaseHasThePagesAndAllThatIsNotCharged) {
   const MemoryAccount account{.limit = 64'000, .pages = 20'000, .own = 30'000};
   const auto is_a_little_over = [](uint64_t bytes) {
-    return testing::AllOf(testing::Gt(bytes + 1000), testing::Le(bytes + 2002));
+    return testing::AllOf(testing::Gt(bytes + (32 << 20) + 500), testing::Le(bytes + (32 << 20) + 1002));
   };
   EXPECT_THAT(account.base(0, 0), is_a_little_over(50'000));
   EXPECT_THAT(account.base(10'000, 100), is_a_little_over(40'000));
   EXPECT_THAT(account.base(10'000, 200), is_a_little_over(20'000 + 200 * kOwnBytes)) << "regions are on their way";
+}
+
+// These sizes were measured on a continent of 20 M segments under live traffic.
+TEST(MemoryAccount, ANodeOfTheAdvisedSizeHasRoomForASlotOfItsWholeMap) {
+  constexpr uint64_t kMiB = 1 << 20, kSegments = 20'200'000, kBytesOfSlot = 90;
+  const MemoryAccount account{.limit = 8192 * kMiB, .pages = 3009 * kMiB, .own = 2850 * kMiB};
+  MemoryBudget budget{account.limit};
+  budget.set_base(account.base(0, kSegments), {});
+  EXPECT_TRUE(budget.try_take(MemoryBudget::Use::kMetrics, kSegments * kBytesOfSlot * 9 / 8));
 }
 
 TEST(MemoryAccount, TheLimitIsNeverMoreThanTheNodeHas) {

@@ -9,7 +9,7 @@ namespace kestrel::query {
 // A node may hold one segment for each so many bytes of its memory.
 constexpr uint64_t kBytesForEachSegment = 400;
 // Of those, its layout, its speeds and two snapshots' costs take at least this, and twice as much in a map switch.
-constexpr uint64_t kOwnBytes = 160;
+constexpr uint64_t kOwnBytes = 120;
 // The pages of its map and of the roads round its region take about this.
 constexpr uint64_t kPageBytes = 150;
 
@@ -29,8 +29,9 @@ struct MemoryAccount {
   // count before they are loaded. It has slack for the kernel and the program's file, and moves in steps.
   uint64_t base(uint64_t charged, uint64_t held_segments) const {
     const uint64_t bytes = pages + std::max(own - std::min(own, charged), held_segments * kOwnBytes);
-    const uint64_t step = limit / 64 + 1;
-    return (bytes / step + 2) * step;
+    constexpr uint64_t kProgramBytes = 32 << 20;
+    const uint64_t step = limit / 128 + 1;
+    return (bytes / step + 2) * step + kProgramBytes;
   }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
   uint64_t rest() const { return own - std::min(own, costs + labels + idle); }
