@@ -112,7 +112,7 @@ Result<size_t> weigh_json(std::string_view body) {
       values += body[at] == ',' || body[at] == '[' ? 1 : 0;
     }
   }
-  if (values > kMostJsonValues) {
+  if (values > kMostJsonValues && objects <= kMostItems) {
     return error(Code::kInvalidArgument, "a request of {} values is over the limit of {}; split it", values,
                  kMostJsonValues);
   }

@@ -157,10 +157,11 @@ bool Calendar::has_asked_all(Instant since) const {
 void Calendar::settle_time() {
   const size_t voters = peers().size() + 1;
   const std::lock_guard lock{mutex_};
-  timekeeper_.tick(scope_.now(), voters);
+  timekeeper_.tick(scope_.now(), scope_.loop().unix_ms(), voters);
   const std::optional<Instant> since = timekeeper_.unsure_since();
   if (!timekeeper_.settle(scope_.now(), since && has_asked_all(*since))) return;
-  spdlog::warn("this machine's boot clock has leapt ahead; the node goes by the other ingest nodes' time");
+  spdlog::warn("this machine's boot clock has leapt ahead; the node goes by the other ingest nodes' time, or by the calendar");
+  if (!timekeeper_.run()) senders_.clear();
   // What was read before the leap is now too late by as much.
   std::erase_if(readings_, [&](const auto& peer) { return peer.second.taken < since; });
 }

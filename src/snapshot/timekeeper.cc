@@ -50,14 +50,17 @@ void Timekeeper::note(const pb::Manifest& manifest) {
   std::erase_if(runs_, [this](const auto& run) { return !may_follow(run.first); });
 }
 
-void Timekeeper::tick(Instant now, size_t voters) {
-  if (now > ticked_ + kLongestTick && !runs_.empty()) {
+void Timekeeper::tick(Instant now, int64_t unix_ms, size_t voters) {
+  if (!unsure_since_) has_outrun_calendar_ = false;
+  if (ticked_ && now > *ticked_ + kLongestTick && !runs_.empty()) {
+    has_outrun_calendar_ |= to_ms(now - *ticked_ - kAgreeWithin) > unix_ms - ticked_unix_ms_;
     unsure_since_ = now;
     readings_.clear();
   }
   // With no run there is nothing to doubt, and below feature level 3 the calendars vote.
   if (runs_.empty() || follows_calendar_) unsure_since_.reset();
   ticked_ = now;
+  ticked_unix_ms_ = unix_ms;
   voters_ = voters;
 }
 
@@ -99,6 +102,12 @@ bool Timekeeper::settle(Instant now, bool has_asked_all) {
   std::vector<Offset> offsets = peers_offsets(run.resumed, now, true);
   if (unsure_since_) {
     std::vector<Offset> all = peers_offsets(run.resumed, now, false);
+    if (all.empty() && has_outrun_calendar_) {
+      if (!has_asked_all) return false;
+      runs_.clear();
+      unsure_since_.reset();
+      return true;
+    }
     all.push_back({own, own});
     const size_t agreeing = std::ranges::count_if(
         all, [own](Offset other) { return own >= other.least - kAgreeWithin && own <= other.most + kAgreeWithin; });

@@ -17,7 +17,8 @@ namespace kestrel::snapshot {
 // The invariant is that no minority of the boot clocks moves a run's time or makes it fall,
 // and that a new run begins after every stamp in the newest manifest. Each node follows the median of the nodes'
 // times. A node cannot tell a pause from a leap of its boot clock, so after either it is *unsure*: it gives no stamp,
-// and nobody follows it, until it has heard its peers again.
+// and nobody follows it, until it has heard its peers again. If no peer knows the run, and the calendar has not moved as
+// far as the boot clock, nothing bears its time out. It then gives the run up, as if it had restarted.
 // Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
 //
 // Below feature level 3 all is stored by the calendar. The cluster's time then follows that forward, but never back.
@@ -49,7 +50,7 @@ class Timekeeper {
 
   // Empty until this node has heard of a run that can follow the newest manifest, or has begun one.
   std::optional<Run> run() const;
-  bool is_sure(Instant now) const { return voters_ == 1 || (!unsure_since_ && now <= ticked_ + kLongestTick); }
+  bool is_sure(Instant now) const { return !ticked_ || (!unsure_since_ && now <= *ticked_ + kLongestTick); }
   std::optional<Instant> unsure_since() const { return unsure_since_; }
   // Whether a peer has a run that this node can follow once that peer is sure of it.
   bool awaits_unsure_peer(Instant now) const;
@@ -63,8 +64,9 @@ class Timekeeper {
 
   // Takes committed manifests in any order. A blank one says that there is none.
   void note(const pb::Manifest& manifest);
-  // Call it at least once a second, and before each settle(). `voters` counts all ingest nodes.
-  void tick(Instant now, size_t voters);
+  // Call it at least once a second, and before each settle(). `voters` counts all ingest nodes, and `unix_ms` is this
+  // machine's own calendar.
+  void tick(Instant now, int64_t unix_ms, size_t voters);
   // With no reading, the peer has said that it knows of no run.
   void hear(const std::string& peer, std::optional<Reading> reading);
   // Follows the peers. `has_asked_all` says that no more of them are likely to answer the calls since unsure_since().
@@ -100,7 +102,10 @@ class Timekeeper {
   std::map<Stamp, Run> runs_;
   std::map<std::string, Reading> readings_;
   size_t voters_ = 1;
-  Instant ticked_;
+  std::optional<Instant> ticked_;
+  int64_t ticked_unix_ms_ = 0;
+  // While it is unsure, this says whether its boot clock has gone further than its calendar.
+  bool has_outrun_calendar_ = false;
   std::optional<Instant> unsure_since_;
 };
 

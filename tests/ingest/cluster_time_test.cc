@@ -94,6 +94,29 @@ TEST_P(BootClocks, OfAMinorityMayRunFastAndLeapByAnyAmount) {
   }
 }
 
+TEST_P(BootClocks, OfOneNodeMayLeapWhileNoPeerKnowsTheTime) {
+  const auto others = std::span{nodes_}.subspan(1);
+  const bool is_one_paused = GetParam() % 4 < 2;
+  for (Machine* node : others) is_one_paused && node == others.front() ? node->pause() : node->kill();
+  world_.run_for(2s);
+  nodes_.front()->leap_boot_clock(2h);
+  watch(2s, 600ms);
+  for (Machine* node : others) node->start();
+  watch(8s, 600ms);
+  std::ranges::for_each(nodes_, &Machine::resume);
+  watch(5s, 600ms);
+  for (const Machine* node : nodes_) EXPECT_TRUE(lead_ms(*node)) << node->url();
+}
+
+TEST_P(BootClocks, OfTheOnlyNodeMayLeap) {
+  for (Machine* node : std::span{nodes_}.subspan(1)) node->kill();
+  urls_.resize(1);
+  world_.run_for(2s);
+  nodes_.front()->leap_boot_clock(2h);
+  watch(5s, 600ms);
+  EXPECT_TRUE(lead_ms(*nodes_.front()));
+}
+
 INSTANTIATE_TEST_SUITE_P(, BootClocks, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
 
 // The fast senders send far more than the others, and to every node.

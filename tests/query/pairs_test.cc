@@ -237,6 +237,25 @@ TEST_F(JustPast, HoldsStraightOnOverAJunction) {
   EXPECT_GT(seconds_by(at("DA", 90, false), at("AB", 10)), 40);
 }
 
+TEST(Pairs, ADriverWithNoHeadingJustBeforeAJunctionAndAStopDrivesOn) {
+  const test::Town town{R"(
+    A-B-C-D
+      |
+      E)"};
+  const auto at = [&](std::string_view road, double share) { return point_on(town.map(), town.position(road, share), false); };
+  v1::Point driver = at("AB", 0.9);
+  *driver.add_via() = at("BC", 0.1);
+  const Closures open{town.map(), {}};
+  const v1::MatrixRequest request = pair_of(driver, at("CD", 0.5));
+  const auto time_by = [&](const map::SnapRule& rule) {
+    MatrixJob job{open.costs(), request, rule};
+    overlay::Search search;
+    EXPECT_TRUE(job.solve_here(open.costs(), search));
+    return value_or_fail(job.reply()).durations_ms(0);
+  };
+  EXPECT_EQ(time_by(map::kSnapRule), time_by(map::kSixthSnapRule));
+}
+
 TEST_F(JustPast, ShouldHoldForAPickupJustBehindTheDropOff) {
   const int seconds = seconds_by(at("BC", 52, false), at("AB", 50));
   ASSERT_GE(seconds, 10);

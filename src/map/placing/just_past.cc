@@ -62,15 +62,8 @@ bool start_at_stop(const Map& map, const MapBarriers& barriers, const Pin& car, 
   bool is_past = false;
   for (const Position at : start.positions()) {
     const std::optional<Behind> behind = stop_behind(map, barriers, open, at, 100 * car.leeway.metres());
-    const auto is_ahead = [&](Position own) {
-      return own.segment == map.original_of(at.segment) && own.offset >= at.offset;
-    };
-    if (behind) {
-      there.add(behind->position);
-      is_past |= behind->position != at;
-    } else if (std::ranges::any_of(open.positions(), is_ahead)) {
-      there.add(at);
-    }
+    there.add(behind ? behind->position : at);
+    is_past |= behind && behind->position != at;
   }
   if (is_past && car.leeway.steps > 0) start = there;
   return is_past && car.leeway.steps > 0;

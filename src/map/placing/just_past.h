@@ -15,7 +15,7 @@ namespace kestrel::map {
 bool may_be_just_past(Coordinate car, Coordinate place);
 
 // Starts a car at its next stop, if it is just past that on the stop's own road, which may go straight on over one
-// junction. It keeps the direction that it has. Returns whether it did so.
+// junction. It keeps the direction that it has, and each position that is not past the stop. Returns whether it did so.
 bool start_at_stop(const Map& map, const MapBarriers& barriers, const Pin& car, const Snap& stop, Snap& start);
 
 // Where a car that is known to stand has reached a trip's end, if it is just past that on one segment. A trip from
