@@ -10,7 +10,7 @@
 **A late crowd is left out only if it looks like a backfill, and the feed that was there before it goes on. Otherwise the usual drivers are the most that there can be, with it or without.**
 
 It looks like a backfill if it has history, which is fixes that are over five minutes late, and all of it came within ten minutes. So does an overdue crowd that has ended within about an hour.
-The feed goes on if half of its usual drivers, and at least three, were under way in the last five minutes. An upload is never learned for good.
+The feed goes on if half of its usual drivers, half of the most that it had in the last 22 minutes, and at least three, were under way in the last five minutes. An upload is never learned for good.
 
 Each late count's name now has the half minute in which it came. So the census still merges in any order, and no owner keeps a state of its own. `Arrivals` sums the counts by that time, and finds the largest crowd.
 An earlier release takes such a name for just another counter, and its own late counts are never left out.
@@ -49,9 +49,12 @@ This deleted `learn_opening`, `outgrow` and the stored `opening_minutes`. But it
 | Marked pickups with 95% of the cabs 12 minutes late | First week | Second week | By fare: first week | Second week |
 |---|---|---|---|---|
 | Before | 99.942% | 99.912% | 99.941% | 99.956% |
-| After | 99.942% | 99.866% | 99.930% | 99.954% |
+| With half of the usual drivers | 99.942% | 99.866% | 99.930% | 99.954% |
+| With half of the most that there lately were too (chosen) | 99.942% | 99.905% | Not run | Not run |
 
-That run is mostly the closing of rounds, and its CPU time rose from 460 and 470 s to 550 and 568 s, on a busy machine.
+The last row can only add marks to the one before it. It is 5 pickups of 76,918 short of the first.
+A probe takes 2.3% more instructions in `kestrel_bench counts`, with other changes in between. It was 5.1% while each place summed empty slots too.
+The run on the cabs is mostly the closing of rounds, and its CPU time rose from 460 and 470 s to 550 and 568 s, on a busy machine.
 On real processes, a new feed was 640 s late, with one car in 30 that was 560 s late and one in 30 that was 740 s late. 0.11.0 gave unmarked answers from second 10 to 74, and this change gave none.
 
 ## What stays

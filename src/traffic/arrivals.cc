@@ -1,6 +1,9 @@
 #include "traffic/arrivals.h"
 
 #include <algorithm>
+#include <span>
+
+#include "base/hot_path.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -37,7 +40,9 @@ Arrivals::Arrivals(const SquareCensus& square, int64_t now_slot) : first_slot_(n
     const auto [tick, name] = key;
     const int64_t late_slots = SquareCensus::late_slots_in(name);
     const int64_t came = tick / SquareCensus::kTicksPerSlot + late_slots;
-    Slot& slot = slots_[std::clamp(came, first_slot_, now_slot) - first_slot_];
+    const int64_t at = std::clamp(came, first_slot_, now_slot) - first_slot_;
+    first_used_ = std::min(first_used_, at);
+    Slot& slot = slots_[at];
     slot.all += drivers;
     if (late_slots == 0) continue;
     slot.late += drivers;
@@ -46,21 +51,21 @@ Arrivals::Arrivals(const SquareCensus& square, int64_t now_slot) : first_slot_(n
   }
 }
 
-void Arrivals::add(const Arrivals& other) {
+KESTREL_HOT_PATH void Arrivals::add(const Arrivals& other) {
   first_slot_ = other.first_slot_;
-  for (size_t at = 0; at < slots_.size(); ++at) {
-    slots_[at].all += other.slots_[at].all;
-    slots_[at].late += other.slots_[at].late;
-    slots_[at].history += other.slots_[at].history;
-    slots_[at].overdue += other.slots_[at].overdue;
+  first_used_ = std::min(first_used_, other.first_used_);
+  for (size_t at = other.first_used_; at < slots_.size(); ++at) {
+    const Slot own = slots_[at], more = other.slots_[at];
+    slots_[at] = {own.all + more.all, own.late + more.late, own.history + more.history, own.overdue + more.overdue};
   }
 }
 
 std::optional<LateCrowd> Arrivals::crowd_by(uint32_t Slot::* size, int64_t earlier_minutes) const {
-  const uint32_t most = std::ranges::max(slots_, {}, size).*size;
+  const std::span<const Slot> used = std::span{slots_}.subspan(first_used_);
+  const uint32_t most = std::ranges::max(used, {}, size).*size;
   if (most == 0) return std::nullopt;
   const auto is_large = [=](const Slot& slot) { return slot.*size >= quarter_of(most); };
-  int64_t first = std::ranges::find_if(slots_, is_large) - slots_.begin();
+  int64_t first = first_used_ + (std::ranges::find_if(used, is_large) - used.begin());
   // A late feed may have begun small.
   while (first > 0 && 2 * slots_[first - 1].history > slots_[first - 1].all) --first;
 
@@ -69,7 +74,7 @@ std::optional<LateCrowd> Arrivals::crowd_by(uint32_t Slot::* size, int64_t earli
   int64_t late = 0;
   int64_t history = 0;
   int64_t overdue = 0;
-  for (int64_t at = 0; at < std::ssize(slots_); ++at) {
+  for (int64_t at = first_used_; at < std::ssize(slots_); ++at) {
     const Slot& slot = slots_[at];
     crowd.follows_feed |= at < first - 1 && slot.all >= kLeastFeed;
     if (at >= first) lead_of_late += 4 * int64_t{slot.late} - 3 * int64_t{slot.all};

@@ -62,6 +62,8 @@ class Arrivals {
 
   int64_t first_slot_ = 0;
   std::array<Slot, (kMinutes + 1) * SquareCensus::kSlotsPerMinute> slots_;
+  // The slots before this one are empty.
+  int64_t first_used_ = std::ssize(slots_) - 1;
 };
 
 }  // namespace kestrel::traffic

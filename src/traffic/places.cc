@@ -356,7 +356,9 @@ Places::Usual Places::find_usual(std::span<const Square> near, const DriversByTi
     const DriversByTick rest = ticks_without(*upload, near, first_recent_minute(), kRecentMinutes);
     const Earlier earlier = learn_earlier(place, ticks_without(*upload, near, first_open_minute(), kEarlierMinutes));
     const Usual without = learn_recent(place, earlier, rest);
-    const uint32_t half = std::max(without.drivers / 2, kLeastQuorum);
+    // A feed that has just turned late leaves fewer prompt drivers than there lately were, whatever is usual.
+    uint32_t half = std::max(without.drivers / 2, kLeastQuorum);
+    for (const uint32_t drivers : rest.by_minute()) half = std::max(half, drivers / 2);
     const bool goes_on = rest.last_with(half, ticks) >= ticks - kFeedGoesOnForS / kTickS && without.drivers != 0;
     if (upload->has_history && upload->follows_feed && goes_on) return without;
     // A few stragglers change the median a little either way.
