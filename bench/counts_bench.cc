@@ -2,6 +2,8 @@
 #include <tbb/global_control.h>
 #include <valgrind/callgrind.h>
 
+#include <cstring>
+
 #include <numeric>
 #include <thread>
 
@@ -9,6 +11,7 @@
 #include "bench/platform_calls.h"
 #include "bench/staged.h"
 #include "cli/command.h"
+#include "map/map_file.h"
 #include "net/asio/asio_loop.h"
 #include "query/engine/engine.h"
 #include "tools/check/score/local_engine.h"
@@ -113,9 +116,19 @@ void count_fleet_calls(query::Engine& engine, const overlay::Costs& costs, const
   }
 }
 
+// A map's file is checked again by a thread that goes by the clock, whose work would be counted too. A copy is not.
+map::Map open_unwatched(const std::filesystem::path& file) {
+  constexpr size_t kPageBytes = 4096;
+  const map::MapFile read = map::read_map_file(file);
+  const size_t size = read.bytes.size();
+  const std::shared_ptr<void> copy{std::aligned_alloc(kPageBytes, (size / kPageBytes + 1) * kPageBytes), std::free};
+  std::memcpy(copy.get(), read.bytes.data(), size);
+  return map::Map::open(map::view_map_file(copy, {static_cast<const char*>(copy.get()), size}, file));
+}
+
 int run(const Options& options) {
   const tbb::global_control one_thread{tbb::global_control::max_allowed_parallelism, 1};
-  const map::Map map = map::Map::open(options.map);
+  const map::Map map = open_unwatched(options.map);
   count_probes(map);
 
   query::Shelf shelf;
