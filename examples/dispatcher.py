@@ -3,7 +3,6 @@
 import heapq
 import logging
 import math
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from itertools import chain
@@ -82,6 +81,7 @@ class Dispatcher:
         self._client = client
         self._fleet = Fleet(client)
         self._unpriced: list[Trip] = []
+        self._doubted_ms: dict[str, float] = {}
 
     def rider_got_in(self, name: str) -> None:
         if trip := self.drivers[name].trip:
@@ -113,10 +113,14 @@ class Dispatcher:
 
     def _is_news(self, name: str, fix: Point) -> bool:
         """Phones send fixes late, twice or with no place, and one such fix would have a whole trace refused."""
+        if not (abs(fix.lon) <= 180 and abs(fix.lat) <= 90):
+            return False
         fix_ms, last_ms = fix.unix_ms or 0, (self.drivers[name].fix.unix_ms or 0) if name in self.drivers else 0
-        # One date in the future must not make every later fix look late.
-        was_misdated = last_ms - fix_ms > 60_000 and (fix_ms + last_ms) / 2 > time.time() * 1000
-        return abs(fix.lon) <= 180 and abs(fix.lat) <= 90 and (fix_ms > last_ms or was_misdated)
+        # A second fix in order that is over a minute early shows a clock that was wrong or has been put back.
+        doubted_ms = self._doubted_ms.pop(name, math.inf)
+        if last_ms - fix_ms > 60_000 and fix_ms <= doubted_ms:
+            self._doubted_ms[name] = fix_ms
+        return fix_ms > last_ms or doubted_ms < fix_ms < last_ms - 60_000
 
     def _follow_trips(self) -> None:
         trips = [(driver.fix, driver.trip) for driver in self.drivers.values() if driver.trip]

@@ -6,7 +6,7 @@ Status: fixed. Found by a tester (a model).
 
 **Cause.** The example took only fixes that were later than the last.
 
-**Fix.** Of two times that are over a minute apart, the one nearer to now is believed. A trace drops the fixes that so turn out to be misdated.
+**Fix.** A second fix in order that is over a minute older than the newest is believed, [as in a `Fleet`](fleet-freezes-after-clock-goes-back.md). A trace drops the fixes that so turn out to be misdated.
 
 **Test.** `test_one_fix_from_the_future_does_not_freeze_its_driver_or_spoil_the_fare`.
 

@@ -6,8 +6,8 @@ Status: fixed. Found by a tester (a model).
 
 **Cause.** `update` overwrote the point without comparing times.
 
-**Fix.** A fix that is older than the newest is ignored. Of two times that are over a minute apart, the one nearer to now is believed, so that one from the future freezes nobody.
+**Fix.** A fix that is older than the newest is ignored. A second one in order that is over a minute older is believed, so that a wrong time freezes nobody.
 
-**Test.** `test_both_fleets_ignore_a_late_fix_but_not_those_after_one_from_the_future`.
+**Test.** `test_both_fleets_ignore_a_late_fix_but_follow_a_clock_that_goes_back`.
 
-**Cost and wrong turns.** A fix that is under a minute ahead holds its driver for that long. Going by the machine's clock alone was not tried, as a replay of old or simulated fixes must keep their order too.
+**Cost and wrong turns.** A fix that is under a minute ahead holds its driver for that long. I first believed the time that is nearer to now, which [froze drivers whose clocks went back](fleet-freezes-after-clock-goes-back.md).

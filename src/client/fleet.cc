@@ -1,28 +1,30 @@
 #include "client/fleet.h"
 
-#include <numeric>
+#include <utility>
 
 #include "client/fixes.h"
 #include "client/methods.h"
 #include "map/placing/hints.h"
 
 namespace kestrel::client {
-namespace {
 
-// Of two times that are over a minute apart one may be wrong, so the one that is nearer to now is believed.
-bool is_late(int64_t fix_ms, int64_t newest_ms) {
-  if (fix_ms <= 0 || fix_ms >= newest_ms) return false;
-  return newest_ms - fix_ms <= to_ms(1min) || std::midpoint(fix_ms, newest_ms) <= unix_now_ms();
+// A fix that is over a minute older than the newest may come from a clock that was wrong or is put back. So the second
+// such fix in order is believed.
+bool Fleet::Driver::takes(int64_t fix_ms) {
+  if (fix_ms > 0 && fix_ms < newest_ms) {
+    if (newest_ms - fix_ms <= to_ms(1min)) return false;
+    if (fix_ms <= std::exchange(doubted_ms, fix_ms)) return false;
+  }
+  newest_ms = fix_ms;
+  doubted_ms = INT64_MAX;
+  return true;
 }
-
-}  // namespace
 
 Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
   std::vector<std::pair<Driver*, const v1::Point*>> moved;
   for (const auto& [name, fix] : fixes) {
     Driver& driver = drivers_[name];
-    if (is_late(fix.unix_ms(), driver.newest_ms)) continue;
-    driver.newest_ms = fix.unix_ms();
+    if (!driver.takes(fix.unix_ms())) continue;
     driver.point = fix;
     clear_hinted_fields(driver.point);
     if (fix.profile().empty() && profile_ != name_of(Profile::kCar)) driver.point.set_profile(profile_);

@@ -24,10 +24,14 @@ class Fleet {
 
  private:
   struct Driver {
+    // Notes a fix's time, and gives false if the fix is late.
+    bool takes(int64_t fix_ms);
+
     v1::Point point;
     // The newest whole hint. It outlasts a fix that was off the map or whose call failed.
     std::string hint;
     int64_t newest_ms = 0;
+    int64_t doubted_ms = INT64_MAX;
   };
 
   Client& client_;

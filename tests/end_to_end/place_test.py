@@ -152,9 +152,10 @@ class Place(ClusterTest):
         words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": self.drives[0]})]
         self.assertEqual(json.loads(subprocess.check_output(words))["hint"], hints[0])
 
-    def test_both_fleets_ignore_a_late_fix_but_not_those_after_one_from_the_future(self):
+    def test_both_fleets_ignore_a_late_fix_but_follow_a_clock_that_goes_back(self):
         drive, future = self.drives[0], {**self.drives[0][0], "unixMs": 4_000_000_000_000}
-        for fixes in [*drive, drive[-2]], [*drive, {**drive[0], "unixMs": START_MS - 10**6}], [future, *drive]:
+        old, before_a_step = ({**drive[0], "unixMs": START_MS + ms} for ms in (-(10**6), 10**6))
+        for fixes in [*drive, drive[-2]], [*drive, old], [future, *drive], [before_a_step, *drive]:
             fleet = Fleet(self.client)
             for at in fixes:
                 fleet.update({"driver": Point(at["lon"], at["lat"], unix_ms=at["unixMs"])})

@@ -1,6 +1,7 @@
 """Keeps a fleet's hints."""
 
-import time
+import math
+from collections import defaultdict
 from collections.abc import Hashable, Mapping
 from dataclasses import replace
 from typing import Any
@@ -15,11 +16,22 @@ def _without_hinted_fields(fix: Point) -> Point:
     return replace(fix, unix_ms=None, speed=None, accuracy=None, trail=(), previous_hint="")
 
 
-def _is_late(fix_ms: float | None, newest_ms: float | None) -> bool:
-    """Of two times that are over a minute apart one may be wrong, so the one that is nearer to now is believed."""
-    if not fix_ms or not newest_ms or fix_ms >= newest_ms:
-        return False
-    return newest_ms - fix_ms <= 60_000 or (fix_ms + newest_ms) / 2 <= time.time() * 1000
+class _Clock:
+    """Tells which of a driver's fixes are late. It follows a clock that is put back from the second fix on."""
+
+    def __init__(self) -> None:
+        self._newest_ms = 0.0
+        self._doubted_ms = math.inf
+
+    def takes(self, fix_ms: float | None) -> bool:
+        if fix_ms and fix_ms < self._newest_ms:
+            if self._newest_ms - fix_ms <= 60_000:
+                return False
+            if fix_ms <= self._doubted_ms:
+                self._doubted_ms = fix_ms
+                return False
+        self._newest_ms, self._doubted_ms = fix_ms or 0, math.inf
+        return True
 
 
 class Fleet:
@@ -31,18 +43,17 @@ class Fleet:
         self._points: dict[Hashable, Point] = {}
         # The newest whole hints. One outlasts a fix that was off the map or whose call failed.
         self._hints: dict[Hashable, str] = {}
-        self._newest_ms: dict[Hashable, float | None] = {}
+        self._clocks: dict[Hashable, _Clock] = defaultdict(_Clock)
 
     def update(self, fixes: Mapping[Any, Point]) -> None:
         """Places each driver's newest fix, which needs its `unix_ms`. One that comes after a newer one is ignored.
 
         If a call fails, the drivers still have their new fixes, which are placed as lone points.
         """
-        drivers = [driver for driver, fix in fixes.items() if not _is_late(fix.unix_ms, self._newest_ms.get(driver))]
+        drivers = [driver for driver, fix in fixes.items() if self._clocks[driver].takes(fix.unix_ms)]
         for driver in drivers:
             fix = fixes[driver]
             self._points[driver] = replace(_without_hinted_fields(fix), profile=fix.profile or on_wire(self._profile))
-            self._newest_ms[driver] = fix.unix_ms
         for first in range(0, len(drivers), MAX_QUICK_PLACINGS):
             part = drivers[first : first + MAX_QUICK_PLACINGS]
             # The last three are for the calls that the point goes into, and Place refuses them.
@@ -62,4 +73,4 @@ class Fleet:
     def forget(self, driver: Hashable) -> None:
         self._points.pop(driver, None)
         self._hints.pop(driver, None)
-        self._newest_ms.pop(driver, None)
+        self._clocks.pop(driver, None)
