@@ -236,7 +236,12 @@ class Layers(ClusterTest):
 
     def are_all_used(self):
         listed = self.admin("ListOverrides", {}).get("overrides", [])
-        used = [one for one in listed if one.get("inEffect") or "startUnixMs" in one]
+
+        def is_too_old(one):
+            """A vendor's file of over nine minutes must be listed, but not as in effect."""
+            return "measuredUnixMs" in one and int(one["setUnixMs"]) - int(one["measuredUnixMs"]) > 540_000
+
+        used = [one for one in listed if one.get("inEffect", False) != is_too_old(one) or "startUnixMs" in one]
         return {one["name"]: one["setUnixMs"] for one in used} == self.set_at
 
     def disagreements(self, overrides):
