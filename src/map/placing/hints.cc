@@ -266,7 +266,7 @@ HintGives read_long_form(const Map& map, Reader fields, uint64_t flags, bool is_
   const HintGives given = pin.rule->has_memories() && (flags & kIsShort) != 0
                               ? read_short_form(map, fields, flags, is_vouched_for, pin, snap)
                               : read_long_form(map, fields, flags, is_vouched_for, pin, snap);
-  if (has_leeway && given != HintGives::kNothing && pin.leeway == Leeway{}) {
+  if (has_leeway && given != HintGives::kNothing) {
     const uint64_t digit = Reader{text.substr(1)}.number<1>();
     pin.leeway = {static_cast<uint8_t>(digit >> 1), (digit & 1) != 0};
   }
