@@ -5,7 +5,10 @@
 #include "ingest/simulated_cluster.h"
 #include "snapshot/archive/backup.h"
 #include "snapshot/calendar.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
+#include "snapshot/overrides/lifetimes.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -196,6 +199,51 @@ TEST_P(Lifetimes, NoWrongClockKeepsAClosureOutOfABackupOrARestore) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Lifetimes, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
+
+// The closure is set at this time, for 50 s.
+constexpr int64_t kSetMs = 1'800'000'000'000;
+
+snapshot::pb::Manifest with_an_old_closure() {
+  snapshot::pb::Manifest manifest;
+  manifest.set_version(snapshot::kManifestVersion);
+  snapshot::pb::Override& entry = *manifest.mutable_overrides()->add_overrides();
+  entry.set_blob(1);
+  v1::Override& about = *entry.mutable_about();
+  about.set_name("works");
+  about.set_action("close");
+  about.set_set_unix_ms(kSetMs);
+  about.set_expires_unix_ms(kSetMs + 50'000);
+  return manifest;
+}
+
+// This makes the next manifest at so many seconds after the setting, by a calendar that is ahead by `error`.
+void publish(snapshot::pb::Manifest& manifest, int64_t seconds, Duration error, bool has_restarted = false) {
+  const snapshot::pb::Timeline before = manifest.timeline();
+  const int64_t stamp_ms = kSetMs + 1000 * seconds;
+  manifest.mutable_timeline()->set_lead_ms(to_ms(error));
+  manifest.mutable_timeline()->set_noted_stamp_ms(stamp_ms);
+  if (has_restarted) manifest.mutable_timeline()->set_resumed_stamp_ms(stamp_ms);
+  snapshot::time_overrides(manifest, before, {stamp_ms + to_ms(error), stamp_ms + to_ms(error)},
+                           stamp_from_ms(stamp_ms));
+}
+
+TEST(CalendarSteps, ThatArePastProlongNoClosureInABackup) {
+  snapshot::pb::Manifest manifest = with_an_old_closure();
+  publish(manifest, 0, 0h);
+  publish(manifest, 5, 2h);
+  publish(manifest, 10, 2h, true);
+  publish(manifest, 15, 0h);
+  EXPECT_NEAR(snapshot::overrides_to_carry(manifest).overrides(0).about().expires_unix_ms(), kSetMs + 50'000, 5'000);
+}
+
+TEST(CalendarSteps, LeaveAClosureThatIsTakenOverUnderSlowClocksAtMostItsDuration) {
+  snapshot::pb::Manifest manifest = with_an_old_closure();
+  publish(manifest, 10, -1h);
+  publish(manifest, 45, 0h);
+  EXPECT_TRUE(snapshot::is_active(manifest.overrides().overrides(0)));
+  publish(manifest, 61, 0h);
+  EXPECT_FALSE(snapshot::is_active(manifest.overrides().overrides(0)));
+}
 
 TEST(CalendarSteps, RightClocksMakeNoneThoughTheDelaysOfEachWayDiffer) {
   std::vector<std::string> urls{"http://a:1", "http://b:1", "http://c:1"};

@@ -16,12 +16,17 @@ constexpr int kMostSpared = 100;
 bool is_dated(const pb::Override& entry) { return entry.about().start_unix_ms() != 0; }
 
 // An entry with no lifetime comes from a backup or an earlier release. Only the calendar says how long ago it was set,
-// so all that time counts as downtime.
+// so all that time counts as downtime. A calendar that is slow just now cannot leave it more than its whole duration.
 void adopt(Moment now, pb::Override& entry) {
-  entry.set_end_stamp_ms(to_ms(now.date_of(entry.about().expires_unix_ms())));
+  const v1::Override& about = entry.about();
+  const bool is_before_setting =
+      !is_dated(entry) && now.unix_ms < about.set_unix_ms() && about.set_unix_ms() < about.expires_unix_ms();
+  const int64_t slow_ms = is_before_setting ? about.set_unix_ms() - now.unix_ms : 0;
+  entry.set_end_stamp_ms(to_ms(now.date_of(about.expires_unix_ms() - slow_ms)));
   pb::Override::Lifetime& lifetime = *entry.mutable_lifetime();
   lifetime.set_counted_stamp_ms(to_ms(now.stamp));
   lifetime.set_lead_ms(now.lead_ms());
+  lifetime.set_first_end_unix_ms(about.expires_unix_ms());
   lifetime.set_down_ms(std::max<int64_t>(now.unix_ms - entry.about().set_unix_ms(), 0));
 }
 
@@ -121,9 +126,8 @@ pb::OverrideTable overrides_to_carry(const pb::Manifest& manifest) {
   pb::OverrideTable table = manifest.overrides();
   for (const pb::Override& lapsed : std::exchange(*table.mutable_lapsed(), {})) bring_back(table, lapsed);
   for (pb::Override& entry : *table.mutable_overrides()) {
-    const int64_t end_as_set_ms = entry.end_stamp_ms() + entry.lifetime().lead_ms();
-    if (is_active(entry) && entry.has_lifetime() && !is_dated(entry) &&
-        end_as_set_ms > entry.about().expires_unix_ms() + kLeastMoveMs) {
+    const int64_t end_as_set_ms = entry.lifetime().first_end_unix_ms();
+    if (is_active(entry) && !is_dated(entry) && end_as_set_ms > entry.about().expires_unix_ms() + kLeastMoveMs) {
       entry.mutable_about()->set_expires_unix_ms(end_as_set_ms);
     }
     entry.clear_end_stamp_ms();
