@@ -21,6 +21,7 @@ The only difference is that each vehicle's next leg is a call of its own, under 
 
 - **The slot** of a vehicle's leg is that of its fastest way to the next point. A slower way that wins later is under way in that slot too.
 - **A stop is placed once,** under the metric of the leg that arrives. The next leg places it again only to learn whether barriers have changed there. If not, it leaves by the very same departures. If so, the car goes on from where it stands, by what is open then.
+- **A leg that ends after its slot** is asked for again under the slot of its arrival, if the tour has no way on and that slot passes the stop otherwise. [Its bug](bugs/tour-has-no-route-as-closure-begins.md) has the options.
 - **`continueStraight` has no last resort.** A tour used to turn round where it had no other way on. The other arrivals are now tried instead, and with none there is no route, as with no dwells.
 - **`Navigate`** takes the ways to the next stop from `NavigateJob`, and goes on as a `Route` does. It holds each planned leg against its point and against the stop before it, under that leg's metric.
 - **`verify`** has its own search over the checker's stops, with Dijkstra for each leg. Where barriers change at a stop while the car stands there, the ways on depend on which of several equally fast arrivals was taken. It then checks each leg, and that the car stays at its place and enters no closed road, but not that the whole is the fastest.

@@ -183,6 +183,55 @@ TEST(Tours, PassTheCheckerAndKeepTheirDriversWhenRoadsCloseAndOpenOnTheWay) {
   EXPECT_GT(found, 1000);
 }
 
+// The far end of a one-way street is closed from noon. The van gets to its near part after that, by a leg whose middle
+// is before.
+TEST(Tours, MoveAStopThatIsShutInByTheTimeOfArrival) {
+  const auto at = [](double east, double north) {
+    const Coordinate place = Plane{Coordinate::from_degrees(10, 48)}.to_coordinate({east, north});
+    v1::Point point;
+    point.set_lon(place.lon());
+    point.set_lat(place.lat());
+    return point;
+  };
+  std::string osm;
+  int id = 0;
+  for (const v1::Point& node : {at(0, 0), at(3000, 0), at(3000, 200), at(3000, 400), at(3400, 400), at(3030, 200)})
+    osm += fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}"/>)", ++id, node.lon(), node.lat());
+  const std::string one_way = R"(<tag k="oneway" v="yes"/>)";
+  const std::string closes = one_way + R"x(<tag k="motor_vehicle:conditional" v="no @ (12:00-15:00)"/>)x";
+  using Road = std::tuple<int, int, std::string>;
+  for (const auto& [from, to, tags] :
+       std::vector<Road>{{1, 2, ""}, {2, 3, one_way}, {3, 4, closes}, {4, 5, ""}, {2, 5, ""}, {3, 6, ""}}) {
+    osm += fmt::format(R"(<way id="{}"><nd ref="{}"/><nd ref="{}"/><tag k="highway" v="residential"/>{}</way>)", ++id,
+                       from, to, tags);
+  }
+  const test::TempDir folder;
+  std::ofstream{folder / "town.osm"} << R"(<osm version="0.6">)" << osm << "</osm>";
+  const map::Map map = test::make_map(import::read_osm(folder / "town.osm", {}, {.time_zone = "UTC"}).network);
+  TownNode node{map};
+
+  for (const std::vector<v1::Point>& stops :
+       {std::vector{at(3000, 20)}, {at(3000, 100)}, {at(200, 0), at(3000, 100)}, {at(3000, 50), at(3000, 100)}}) {
+    v1::RouteRequest tour;
+    tour.set_with_positions(true);
+    *tour.add_points() = at(100, 0);
+    for (const v1::Point& stop : stops) (*tour.add_points() = stop).set_dwell_ms(10'000);
+    *tour.add_points() = at(3300, 400);
+    const v1::RouteResponse early = value_or_fail(node.route(leaving_at(9, tour)));
+    ASSERT_EQ(early.moved_size(), 0);
+    const double hour = 12 - 0.8 * early.legs(early.legs_size() - 2).arrival_ms() / 3'600'000;
+    tour = leaving_at(hour, tour);
+    const v1::RouteResponse route = value_or_fail(node.route(tour));
+    EXPECT_GT(route.moved_size(), 0);
+    const auto verdict = node.verify(tour, route);
+    EXPECT_TRUE(verdict) << verdict.error().message;
+    const v1::NavigateResponse advice = value_or_fail(node.navigate(at_start(tour, route, hour)));
+    EXPECT_EQ(advice.current().problem(), "");
+    EXPECT_FALSE(advice.change_route());
+    EXPECT_EQ(advice.current().duration_ms(), route.duration_ms());
+  }
+}
+
 // Each route is planned under the rules of one time, and driven under those of another.
 TEST(Tours, GetTheAdviceOfTheRouteWithNoDwells) {
   std::map<std::string, int> advised;

@@ -1,5 +1,7 @@
 #include "query/tour/fastest_tour.h"
 
+#include <numeric>
+
 #include "client/error_details.h"
 #include "query/reply/joint_age.h"
 
@@ -100,22 +102,41 @@ bool is_dead_end(const Error& failure) {
   return failure.code == Code::kNotFound && !client::detail_of<v1::Unplaced>(failure);
 }
 
+// The call for a leg from a vehicle's stop.
+LegWays leg_after(const Itinerary& itinerary, int leg, const Visit& visit, int64_t leaves_ms) {
+  LegWays call{itinerary.leg_call(leg, leaves_ms)};
+  call.after = MadeStop{visit.way.stop, visit.way.route->target, visit.way.ends_on_closed_road};
+  return call;
+}
+
+// Nothing if the vehicle has arrived in the slot of its leg.
+std::optional<LateLeg> late_leg(const Itinerary& itinerary, const Visit& visit) {
+  const int64_t arrives_ms = itinerary.start_ms() + visit.arrives_ms, driving_ms = visit.way.route->time_ms;
+  const TimeSlot slot = TimeSlot::at(arrives_ms);
+  if (MetricId::parse(visit.notes.snapshot().metric()).value().slot >= slot) return std::nullopt;
+  const int64_t middle_ms = std::midpoint(slot.start_unix_ms, slot.end_unix_ms());
+  return LateLeg{std::max(middle_ms - driving_ms / 2, arrives_ms - driving_ms), visit.way.stop};
+}
+
 }  // namespace
 
+bool LateLeg::has_changed(std::span<const Way> ways) const {
+  return std::ranges::none_of(ways, [&](const Way& way) { return way.stop.is_like(stop); });
+}
+
 net::Task<Solved<v1::RouteResponse>> fastest_tour(const Itinerary& itinerary, const v1::RouteResponse& first,
-                                                  std::vector<Way> ways) {
+                                                  std::vector<Way> ways, std::optional<LateLeg>& late) {
   using Out = Solved<v1::RouteResponse>;
   const v1::RouteRequest& request = itinerary.request();
   Visits next;
   next.add(nullptr, request.points(0).dwell_ms(), first, std::move(ways));
   std::vector<VisitPtr> visits = next.take();
-  for (int leg = 1; leg + 1 < request.points_size(); ++leg) {
+  for (int leg = 1, asked_again = -1; leg + 1 < request.points_size(); ++leg) {
     std::optional<Error> failure;
     for (const VisitPtr& visit : visits) {
       const int64_t leaves_ms = visit->arrives_ms + request.points(leg).dwell_ms();
       if (leaves_ms >= overlay::kNoPath) co_return Out{tl::in_place, too_long_a_route()};
-      LegWays call{itinerary.leg_call(leg, leaves_ms)};
-      call.after = MadeStop{visit->way.stop, visit->way.route->target, visit->way.ends_on_closed_road};
+      const LegWays call = leg_after(itinerary, leg, *visit, leaves_ms);
       Solved<LegWaysJob::Response> found = co_await itinerary.answer(call);
       if (!found) co_return failure_of<v1::RouteResponse>(found);
       if (*found) {
@@ -125,7 +146,25 @@ net::Task<Solved<v1::RouteResponse>> fastest_tour(const Itinerary& itinerary, co
       failure = Itinerary::as_error_of_tour(found->error(), leg);
       if (!is_dead_end(*failure)) co_return Out{tl::in_place, tl::unexpected{*failure}};
     }
+    VisitPtr stuck = visits.front();
     visits = next.take();
+    if (!visits.empty()) continue;
+
+    // The vehicle may have made several stops in the street that shuts it in.
+    std::optional<LateLeg> again;
+    while (--leg > asked_again && !(again = late_leg(itinerary, *stuck))) stuck = stuck->before;
+    if (again && leg == 0) late = again;
+    if (again && leg > 0) {
+      asked_again = leg;
+      const int64_t leaves_ms = stuck->arrives_ms - stuck->way.route->time_ms;
+      LegWays call = leg_after(itinerary, leg, *stuck->before, leaves_ms);
+      call.route.set_depart_unix_ms(again->depart_unix_ms);
+      Solved<LegWaysJob::Response> found = co_await itinerary.answer(call);
+      if (!found || (!*found && !is_dead_end(found->error()))) co_return failure_of<v1::RouteResponse>(found);
+      if (*found && again->has_changed((*found)->more))
+        next.add(stuck->before, leaves_ms, (*found)->reply, std::move((*found)->more));
+      visits = next.take();
+    }
     if (visits.empty()) co_return Out{tl::in_place, tl::unexpected{failure.value()}};
   }
   const Visit& best = **std::ranges::min_element(visits, {}, [](const VisitPtr& one) { return one->arrival.rank(); });
@@ -138,7 +177,14 @@ net::Task<Solved<v1::RouteResponse>> fastest_tour(const Itinerary& itinerary, st
   call.start = start;
   Solved<LegWaysJob::Response> first = co_await itinerary.answer(call);
   if (!has_answer(first)) co_return failure_of<v1::RouteResponse>(first);
-  co_return co_await fastest_tour(itinerary, (*first)->reply, std::move((*first)->more));
+  std::optional<LateLeg> late;
+  Solved<v1::RouteResponse> tour = co_await fastest_tour(itinerary, (*first)->reply, std::move((*first)->more), late);
+  if (!late) co_return tour;
+  call.route.set_depart_unix_ms(late->depart_unix_ms);
+  first = co_await itinerary.answer(call);
+  if (!first || (!*first && !is_dead_end(first->error()))) co_return failure_of<v1::RouteResponse>(first);
+  if (!*first || !late->has_changed((*first)->more)) co_return tour;
+  co_return co_await fastest_tour(itinerary, (*first)->reply, std::move((*first)->more), late);
 }
 
 }  // namespace kestrel::query

@@ -27,9 +27,10 @@ v1::RouteRequest route_from_position(const v1::NavigateRequest& request) {
 }
 
 // Replaces the best route, which leads to the next stop, with that of the whole tour.
-net::Task<Solved<void>> complete_best(const Itinerary& itinerary, std::vector<Way> ways, v1::NavigateResponse& reply) {
+net::Task<Solved<void>> complete_best(const Itinerary& itinerary, std::vector<Way> ways, v1::NavigateResponse& reply,
+                                      std::optional<LateLeg>& late) {
   *reply.mutable_best()->mutable_snapshot() = reply.snapshot();
-  Solved<v1::RouteResponse> best = co_await fastest_tour(itinerary, reply.best(), std::move(ways));
+  Solved<v1::RouteResponse> best = co_await fastest_tour(itinerary, reply.best(), std::move(ways), late);
   if (!has_answer(best)) co_return failure_of<void>(best);
   *reply.mutable_best() = std::move(**best);
   reply.set_allocated_snapshot(reply.mutable_best()->release_snapshot());
@@ -51,10 +52,19 @@ net::Task<Solved<NextStopJob::Response>> follow_and_plan(const Itinerary& itiner
     if (!has_answer(solved)) co_return solved;
     auto& [reply, ahead] = **solved;
     route.set_continue_straight(ahead.continue_straight);
+    std::optional<LateLeg> late;
     net::Task<Solved<void>> completing = itinerary.has_level_4()
-                                             ? complete_best(itinerary, std::move(ahead.ways), reply)
+                                             ? complete_best(itinerary, std::move(ahead.ways), reply, late)
                                              : sixth_rule::complete_best(itinerary, reply);
     completed = co_await std::move(completing);
+    if (late) {
+      NextStop again = first;
+      again.call.set_depart_unix_ms(late->depart_unix_ms);
+      solved = co_await itinerary.answer(again);
+      if (!has_answer(solved) && !has_no_route(solved)) co_return solved;
+      if (has_answer(solved) && late->has_changed((*solved)->more.ways))
+        completed = co_await complete_best(itinerary, std::move((*solved)->more.ways), (*solved)->reply, late);
+    }
     if (has_answer(completed)) co_return solved;
     if (!has_no_route(completed) || !itinerary.has_level_4()) co_return failure_of<NextStopJob::Response>(completed);
   }

@@ -50,7 +50,7 @@ class TourChecker {
                                         answer_.segments().begin() + first + answer_.legs(leg).segment_count());
       if (const Result<> right = follow(leg, path, own); !right)
         return error(right.error().code, "the leg from points[{}]: {}", leg, right.error().message);
-      knows_all_cars = knows_all_cars && drive_all(leg, cars);
+      knows_all_cars = knows_all_cars && !has_late_leg_ && drive_all(leg, cars);
     }
     if (!knows_all_cars) return {};
     const Cost stated = std::ranges::min(own, {}, &Car::cost).cost;
@@ -156,6 +156,15 @@ class TourChecker {
     return falls_short ? arrived : later;
   }
 
+  // Whether one of these cars arrives in a slot after that of its leg, which passes its stop otherwise. If the tour has
+  // no way on from there, the leg is under that slot.
+  bool is_late(int leg, const std::vector<Car>& arrived, const MetricId& metric) {
+    return std::ranges::any_of(arrived, [&](const Car& one) {
+      return one.metric != metric && metric_at(1, one.arrives_ms) == metric &&
+             std::ranges::none_of(stops(leg + 1, metric), [&](const Stop& now) { return are_alike(now, one.stop); });
+    });
+  }
+
   // Takes the best car for each way to pass a point on to the next. Returns false if the ways on of one are not known.
   bool drive_all(int leg, std::vector<Car>& cars) {
     std::vector<Car> best;
@@ -205,9 +214,13 @@ class TourChecker {
     const v1::Leg& stated = answer_.legs(leg);
     const Result<MetricId> metric = MetricId::parse(stated.metric()).map(&MetricId::of_costs);
     const int64_t leaves = leaves_ms(leg, own.front());
-    if (!metric || metric->avoid != asked_.avoid || *metric < metric_at(leg, leaves) ||
-        *metric > std::max(metric_at(leg, leaves), metric_at(1, stated.arrival_ms())))
+    const auto not_under_way = [&] {
       return error(Code::kDataLoss, "it is not under way in its metric '{}'", stated.metric());
+    };
+    // The place that a late leg's stop is moved to may be reached just before that leg's slot.
+    if (!metric || metric->avoid != asked_.avoid || *metric < metric_at(leg, leaves) ||
+        *metric > std::max(metric_at(leg, leaves), metric_at(1, stated.arrival_ms() + to_ms(30min))))
+      return not_under_way();
     const auto conditions = under_(*metric);
     if (const Result<> driven = check_path(*conditions, stated, path); !driven) return driven;
 
@@ -219,7 +232,13 @@ class TourChecker {
       if (from ? std::ranges::count(*from, start) == 0 : !may_set_off(leg, path, *metric)) continue;
       problem = "it does not end where the map places its point";
       std::optional<std::vector<Car>> arrived = drive(leg, car);
-      if (!arrived) arrived = drive(leg, car, from.value_or(Positions{start}), *metric);
+      const bool came_late = arrived && leg + 1 < answer_.legs_size() && is_late(leg, *arrived, *metric);
+      if (arrived && !came_late && *metric > std::max(metric_at(leg, leaves), metric_at(1, stated.arrival_ms()))) {
+        problem = not_under_way().value().message;
+        continue;
+      }
+      has_late_leg_ |= came_late;
+      if (!arrived || came_late) arrived = drive(leg, car, from.value_or(Positions{start}), *metric);
       for (const Car& one : *arrived) {
         if (one.metric != *metric) {
           problem = fmt::format("it names the metric '{}', and not '{}'", stated.metric(), one.metric.name());
@@ -249,6 +268,7 @@ class TourChecker {
   const map::Map& map_;
   const map::SnapRule& rule_;
   std::map<std::pair<int, MetricId>, std::vector<Stop>> stops_;
+  bool has_late_leg_ = false;
 };
 
 }  // namespace
