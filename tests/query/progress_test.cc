@@ -234,6 +234,48 @@ TEST(Progress, ThreeFixesThatAgreeTakeADriverOffTheRouteHoweverFarAway) {
   }
 }
 
+// A phone that reports often repeats its place until it has a new one.
+TEST(Progress, AStrayThatIsSentTwiceInQuickSuccessionIsOneFix) {
+  const test::Town town{"A---------------------------------------B"};
+  Closures open{town.map(), {}};
+  const v1::Point start = point_on(town.map(), town.position("AB", 0.1), true);
+  const v1::RouteRequest asked = asking_for({start, point_on(town.map(), town.position("AB", 0.9), true)});
+  for (const int step_s : {2, 3, 4}) {
+    client::Journey journey = journey_on(town.map(), asked, value_or_fail(open.solve<RouteJob>(asked)));
+    for (int fix = 1; fix <= 15; ++fix) {
+      const Metres at = fix == 10 || fix == 11 ? Metres{100.0 * step_s, 500} : Metres{10.0 * step_s * fix, 0};
+      v1::Point position = start;
+      client::write_fix({kSetsOffMs + int64_t{1000} * fix * step_s, Plane{client::place_of(start)}.to_coordinate(at)},
+                        position);
+      position.set_heading(90);
+      position.set_speed(10);
+      position.set_accuracy(6);
+      const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+      journey.take(reply);
+      EXPECT_EQ(reply.current().problem(), "") << fix << " at " << step_s << " s";
+    }
+  }
+}
+
+TEST(Progress, AStrayThatIsSentThreeTimesIsWhereTheCarStands) {
+  const test::Town town{"A---------------------------------------B"};
+  Closures open{town.map(), {}};
+  const v1::Point start = point_on(town.map(), town.position("AB", 0.2), true);
+  const v1::RouteRequest asked = asking_for(
+      {point_on(town.map(), town.position("AB", 0.1), true), point_on(town.map(), town.position("AB", 0.9), true)});
+  for (const int step_s : {2, 4, 10}) {
+    client::Journey journey = journey_on(town.map(), asked, value_or_fail(open.solve<RouteJob>(asked)));
+    for (int fix = 0; fix <= 3; ++fix) {
+      v1::Point position;
+      const Coordinate place = Plane{client::place_of(start)}.to_coordinate({10, fix == 0 ? 0.0 : 900});
+      client::write_fix({kSetsOffMs + int64_t{1000} * fix * step_s, place}, position);
+      const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+      journey.take(reply);
+      EXPECT_EQ(reply.current().problem(), fix == 3 ? "off_route" : "") << fix << " at " << step_s << " s";
+    }
+  }
+}
+
 // A caller may leave out the leg to a stop that it has dropped, though the stop was cancelled and not made.
 TEST(Progress, ALegThatIsLeftOutTakesNoDriverToItsEnd) {
   const test::Town town{"A-------------------B-------------------C-------D"};

@@ -79,9 +79,9 @@ class Follower {
     RouteFilter::State state = restored(line);
     state.is_followed |= fixes_.size() > 1;
     const bool knows_place = !state.on_route.empty() || state.off_route;
-    // A stray does not come again and again, so a car may stand there.
-    const bool may_stand = has_level_4() && !state.on_route.empty() && state.on_route.front().held_s > 0 &&
-                           fixes_.back().unix_ms > last_fix_->unix_ms;
+    const bool repeats_stray = has_level_4() && repeats_last_fix_ && !state.on_route.empty() &&
+                               state.on_route.front().held_s > 0 && fixes_.back().unix_ms > last_fix_->unix_ms;
+    const bool may_stand = repeats_stray && count_repeat();
     const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_ || may_stand;
     const bool may_be_early = !knows_place || (fixes_.size() > 1 && state.last_fix->unix_ms == 0);
     RouteFilter filter{line, course_, std::move(state), may_be_early, has_level_4()};
@@ -98,6 +98,19 @@ class Follower {
 
  private:
   bool has_level_4() const { return ground_.rule.version >= 7; }
+
+  // A phone that has no new place repeats a stray too. But a stray does not come again and again, so a car may stand
+  // there. The first repeat is therefore only noted, and counts together with the second. Returns whether this counts.
+  bool count_repeat() {
+    const int64_t noted_ms = remembered_->token.repeated_unix_ms(), now_ms = fixes_.back().unix_ms;
+    progress_.token.set_repeated_unix_ms(noted_ms == 0 ? now_ms : noted_ms);
+    if (noted_ms == 0 || now_ms <= noted_ms) return false;
+    if (fixes_.size() == 1 && noted_ms > last_fix_->unix_ms) {
+      fixes_.push_back(match::Fix{fixes_.back()});
+      fixes_.front().unix_ms = noted_ms;
+    }
+    return true;
+  }
 
   // Whether the car can have got to a place since the token's fix. The new fix may be a stray, so only its time counts.
   bool may_have_reached(const RouteLine& line, const Spot& spot) const {
