@@ -195,6 +195,49 @@ TEST(Pairs, ADriverWhoStandsJustPastAStopIsAtThatStop) {
   EXPECT_GT(just_past, 100);
 }
 
+// A driver who is too fast to be at a stop gets no allowance, and so gives the time to compare with.
+TEST(Pairs, TheAllowancePastAStopCostsNoTripMoreThanTheWayFromThatStop) {
+  int faster = 0, slower = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    Formula formula{closures};
+    for (int trial = 0; trial < 60; ++trial) {
+      const map::Position place = town.any_position();
+      const uint64_t length_cm = std::max<uint32_t>(town.map.segment(place.segment).length_cm, 1);
+      const auto further = [&](map::Position from) {
+        const uint64_t offset = from.offset + 65535 * town.random.below(2000) / length_cm;
+        return map::Position{from.segment, static_cast<uint16_t>(std::min<uint64_t>(offset, 65535))};
+      };
+      // Half of the stops lie in the mouth of their street.
+      const map::Position at = trial % 2 == 0 ? place : further({place.segment, 0});
+      const v1::Point stop = point_on(town.map, at, false);
+      v1::Point driver = point_on(town.map, further(at), town.random.chance(0.5));
+      v1::MatrixRequest request = pair_of(driver, town.any_point());
+      *request.mutable_sources(0)->add_via() = stop;
+      const v1::MatrixResponse allowed = closures.matrix(request);
+      request.mutable_sources(0)->set_speed(10);
+      const v1::MatrixResponse strict = closures.matrix(request);
+      if (strict.durations_ms(0) < 0) continue;
+      ASSERT_GE(allowed.durations_ms(0), 0) << "trial " << trial;
+      // A trip that makes its stop where it was asked for wins, however slow.
+      if (allowed.moved_size() < strict.moved_size()) continue;
+      const map::MapBarriers& barriers = closures.conditions().barriers;
+      const Positions starts = check::departures_for(town.map, driver, stop, map::kSnapRule, barriers);
+      int64_t way_ms = 0;
+      for (const map::Position own : check::departures_at(town.map, driver, map::kSnapRule, barriers)) {
+        const int64_t ms = formula.ms(starts, {own});
+        ASSERT_GE(ms, 0) << "trial " << trial;
+        way_ms = std::max(way_ms, ms);
+      }
+      ASSERT_LE(allowed.durations_ms(0), strict.durations_ms(0) + way_ms) << "trial " << trial;
+      faster += allowed.durations_ms(0) < strict.durations_ms(0) ? 1 : 0;
+      slower += allowed.durations_ms(0) > strict.durations_ms(0) ? 1 : 0;
+    }
+  });
+  EXPECT_GT(faster, 100);
+  test::expect_known_bug("allowance-past-stop-adds-way-from-stop", slower == 0);
+}
+
 // The roads are 100 m long and one-way, so a driver who has to go back takes 40 s.
 class JustPast : public testing::Test {
  protected:
@@ -232,6 +275,15 @@ TEST_F(JustPast, GoesByTheAccuracyAndTheSpeed) {
   EXPECT_GT(seconds_by(stop, with(at("AB", 35), 0, 6), map::kSixthSnapRule), 40);
 }
 
+TEST_F(JustPast, GoesByTheHintWhicheverOfSpeedAndAccuracyComesWithIt) {
+  const v1::Point stop = at("AB", 30, false), fix = with(at("AB", 45), 14, 10);
+  v1::Point hinted = fix;
+  hinted.set_hint(closures_.matrix(pair_of(fix, stop)).source_positions(0).hint());
+  hinted.clear_speed();
+  EXPECT_GT(seconds_by(stop, fix), 40);
+  EXPECT_EQ(seconds_by(stop, hinted), seconds_by(stop, fix));
+}
+
 TEST_F(JustPast, HoldsStraightOnOverAJunction) {
   EXPECT_EQ(seconds_by(at("AB", 90, false), at("BC", 10)), 6);
   EXPECT_GT(seconds_by(at("DA", 90, false), at("AB", 10)), 40);
@@ -242,7 +294,9 @@ TEST(Pairs, ADriverWithNoHeadingJustBeforeAJunctionAndAStopDrivesOn) {
     A-B-C-D
       |
       E)"};
-  const auto at = [&](std::string_view road, double share) { return point_on(town.map(), town.position(road, share), false); };
+  const auto at = [&](std::string_view road, double share) {
+    return point_on(town.map(), town.position(road, share), false);
+  };
   v1::Point driver = at("AB", 0.9);
   *driver.add_via() = at("BC", 0.1);
   const Closures open{town.map(), {}};
