@@ -192,6 +192,14 @@ class RuleTest(unittest.TestCase):
         self.assertEqual(faults([BACKWARD], barred=[15]), [MISSING])
         self.assertEqual(faults([FORWARD._replace(segment=9)], barred=[1]), ["off its closed road"])
 
+    def test_a_route_starts_behind_its_driver_only_at_a_stop_that_is_just_behind(self):
+        road = FORWARD._replace(share=0.5)
+        for share, is_at_stop, found in (0.3, True, []), (0.3, False, [WRONG]), (0.2, True, [WRONG]), (0.6, True, [WRONG]):
+            start = {"positions": [{"segment": road.segment, "offset": round(share * LAST_OFFSET)}]}
+            snap = Snap({}, False, start, False).take_scores([road])
+            snap.starts_at_its_stop = is_at_stop
+            self.assertEqual(snap.faults(), found)
+
     def test_a_pickup_is_moved_to_an_open_road_and_past_none(self):
         for segment, nearer, found in [
             (9, [[1, 8], [9, 25]], []),

@@ -22,6 +22,8 @@ CENTRE_LINE_M = 0.5
 JUNCTION_M = 6
 LIKELY_ARM_M = 10
 AS_NEAR_M = 2
+# The recorder's points tell neither accuracy nor speed.
+JUST_PAST_M = 24
 HAIRPIN_COSINE = -0.766
 MOST_POSITIONS = 16
 LAST_OFFSET = 65535
@@ -117,6 +119,8 @@ class Snap:
     def __init__(self, point, is_target, placement, whole=True, is_unplaced=False, moved_m=None, keeps_left=False):
         self.point, self.is_target, self.placement, self.whole = point, is_target, placement, whole
         self.positions, self.is_unplaced, self.moved_m = placement.get("positions", []), is_unplaced, moved_m
+        # Whether it is a route's start, whose first leg ends where it begins.
+        self.starts_at_its_stop = False
         self._radius_m, self._kerb_side = point.get("radiusM", DEFAULT_RADIUS_M), -1 if keeps_left else 1
 
     def questions(self):
@@ -253,6 +257,16 @@ class Snap:
         places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
         return any(each.is_at(position) for each in places)
 
+    def is_just_past(self, position):
+        """Whether a car that drives on from the position is soon at the point, over one junction at most."""
+        segment, share = position.get("segment", 0), position.get("offset", 0) / LAST_OFFSET
+        behind = [each for each in self.candidates if each.segment == segment][:1]
+        for own, stop in product(self.allowed(), behind):
+            whole_m = 0 if own.segment == segment else stop.length_m
+            if 0 <= whole_m - share * stop.length_m + own.share * own.length_m <= JUST_PAST_M + ALONG_M:
+                return True
+        return False
+
     def has_all_its_positions(self):
         for winner in self.winners:
             # At a junction, only the road that wins the tie gives a source any outcome.
@@ -265,6 +279,8 @@ class Snap:
         """What is wrong with the placement, if closures have shut in and cut off these segments."""
         allowed, barred, stated_m = self.allowed(), shut_in | cut_off, self.placement.get("distanceM", 0)
         if self.is_at_the_edge_of_its_radius() or self.island == "maybe_on_island":
+            holds = {}
+        elif self.starts_at_its_stop and self.is_just_past(self.positions[0]):
             holds = {}
         elif barred.isdisjoint(each.segment for each in allowed):
             holds = {"wrong road": all(any(each.is_at(at) for each in allowed) for at in self.positions)}
@@ -292,8 +308,10 @@ def points_of(request, reply):
     moved = {(x["side"], x.get("index", 0)): x.get("distanceM", 0) for x in reply.get("moved", [])}
     if points := request.get("points"):
         start, end = ({"positions": [at]} for at in (reply["legs"][0]["start"], reply["legs"][-1]["end"]))
+        driver = Snap(points[0], False, start, False)
+        driver.starts_at_its_stop = len(points) > 2 and reply["legs"][0]["start"] == reply["legs"][0]["end"]
         return [
-            Snap(points[0], False, start, False),
+            driver,
             Snap(points[-1], True, end, False, moved_m=moved.get(("point", len(points) - 1))),
         ]
     unplaced = {(x["side"], x.get("index", 0)) for x in reply.get("unplaced", [])}
