@@ -205,6 +205,22 @@ TEST_P(Followers, GiveTheirStateToAnOwnerThatRestartsBeforeItIsMissed) {
   expect_all_to_be_copied_to(owner, regions);
 }
 
+TEST_P(Followers, KeepTheirStateUntilTheirNewCopyHasArrived) {
+  cluster_.assign(cluster_.traffic);
+  ASSERT_TRUE(settle());
+  Machine& owner = *cluster_.traffic[0];
+  Machine& heir = other_than(owner);
+  const uint32_t region = regions_of(owner).front();
+  cluster_.jobs[&heir].following_delay = 100ms;
+  owner.kill();
+  owner.start();
+  // The owner is lost again at the very moment when its follower makes room for the copy.
+  ASSERT_TRUE(world_.run_until([&] { return tracker_on(heir, region) == nullptr; }, 60s));
+  world_.network().cut(heir, owner);
+  owner.cut_power();
+  expect_all_to_be_copied_to(heir, {region});
+}
+
 TEST_P(Followers, AreNotNeededForAPlannedMoveToCopyTheState) {
   cluster_.assign({cluster_.traffic[0]});
   world_.run_for(30s);

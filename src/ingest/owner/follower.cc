@@ -113,15 +113,15 @@ net::Task<Result<>> Follower::copy_from(std::string url, Duration patience) {
   const bool is_soon = copied - copied_ < 2 * kMostCopyPause;
   copy_pause_ = is_soon ? std::clamp(2 * copy_pause_, kLeastCopyPause, kMostCopyPause) : kLeastCopyPause;
   copied_ = copied;
-  hear(*reply);
-  // The node has room for only one state of the region.
+  Result<Parcel> parcel = co_await fetch_parcel(url, reply->lineage(), reply->first(), reply->steps(0).copy_parts());
+  if (!parcel) co_return error_of(parcel);
+
+  // The node has room for only one state of the region beside a parcel. Until now it could go on from the old one.
   repeating_.reset();
   reader_.reset();
   job_.reset();
   tracker_.reset();
-
-  Result<Parcel> parcel = co_await fetch_parcel(url, reply->lineage(), reply->first(), reply->steps(0).copy_parts());
-  if (!parcel) co_return error_of(parcel);
+  hear(*reply, copied);
   const auto loaded = std::make_shared<std::optional<Tracker>>();
   auto job = [loaded, map = map_, region = region_, threads = shop_.workers.threads(), usual = shop_.usual,
               turn = Replay::Turn{reply->steps(0), std::move(*parcel)}] {
@@ -153,7 +153,7 @@ net::Task<Result<>> Follower::fetch_steps(const std::string& url) {
   const Result<pb::FollowReply> reply = co_await listening_->call(url, kFollow, request, kFollowTimeout);
   if (!reply) co_return error_of(reply);
   if (lineage_ == 0) co_return Result<>{};
-  hear(*reply);
+  hear(*reply, scope_.now());
   reader_->select(reply->present().selection());
   if (heard_.empty() && reply->steps().empty()) as_of_ = scope_.now();
   if (!heard_.empty() && scope_.now() - heard_.front() > kMostBehind)
@@ -200,9 +200,9 @@ net::Task<Result<Follower::Parcel>> Follower::fetch_parcel(const std::string& ur
   co_return parcel;
 }
 
-void Follower::hear(const pb::FollowReply& reply) {
-  clock_.emplace(reply.present(), scope_.now());
-  log_.set_present(reply.present(), scope_.now());
+void Follower::hear(const pb::FollowReply& reply, Instant arrived) {
+  clock_.emplace(reply.present(), arrived);
+  log_.set_present(reply.present(), arrived);
 }
 
 void Follower::serve(const FollowCall& call) {

@@ -58,7 +58,7 @@ class Follower {
   net::Task<Result<>> take_steps(const std::string& url, const pb::FollowReply& reply);
   net::Task<Result<Parcel>> fetch_parcel(const std::string& url, uint64_t lineage, uint64_t step, uint32_t parts);
   pb::FollowRequest request_for(uint64_t lineage) const;
-  void hear(const pb::FollowReply& reply);
+  void hear(const pb::FollowReply& reply, Instant arrived);
 
   net::Task<> repeat_steps();
   net::Task<> read_on();
