@@ -44,6 +44,40 @@ class Tunnel : public Street {
   double block_s_;
 };
 
+// Underground, each phone gives the place of a cell, or else its own last place with no speed.
+Street::Range delays_without_gps(bool gives_cell, double blocked_s) {
+  Tunnel tunnel{kMain, {.block_m = 1200, .has_tunnel = true}};
+  for (int start_s = 0; start_s < 1950; start_s += 12)
+    tunnel.drive_through(tunnel.queue(6000, 99, 0.0, blocked_s), start_s);
+  std::map<DriverHash, std::map<double, Fix>> drives;
+  for (const auto& [at_s, fix] : tunnel.uploads()) drives[fix.driver][at_s] = fix;
+  const Plane plane{tunnel.town().place('F')};
+  Random random{1};
+  for (const auto& [driver, drive] : drives) {
+    for (auto at = drive.begin(); at != drive.end(); ++at) {
+      const auto& [at_s, last] = *at;
+      const double until_s = std::next(at) == drive.end() ? 1950 : std::next(at)->first;
+      const bool is_at_mouth = distance_m(last.place, tunnel.town().place('E')) < 100;
+      for (int later_s = 4; is_at_mouth && at_s + later_s < until_s - 1; later_s += 4) {
+        Fix fix{driver, last.unix_ms + int64_t{1000} * later_s, last.place};
+        if (gives_cell) {
+          fix.place = plane.to_coordinate({50 * random.normal(), 50 * random.normal()});
+          fix.accuracy_m = 900;
+        }
+        tunnel.upload(fix, at_s + later_s);
+      }
+    }
+  }
+  return tunnel.delays(1800, 1950);
+}
+
+TEST(Tunnels, PhonesThatGoOnWithoutGpsJamNoFreeOneAndHideNoBlockage) {
+  for (const bool gives_cell : {true, false}) {
+    EXPECT_LT(delays_without_gps(gives_cell, kForEverS).most_s, 30) << gives_cell;
+    EXPECT_GT(delays_without_gps(gives_cell, 700).least_s, 200) << gives_cell;
+  }
+}
+
 TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {
   const auto delay_s = [](bool repeats, int64_t restamp_ms = 0) {
     Tunnel tunnel{kMain};

@@ -49,6 +49,24 @@ bool is_vague(Coordinate place, float error_m) {
   return error_m > kVagueErrorM || (place.x % kHundredth == 0 && place.y % kHundredth == 0);
 }
 
+// A phone that has lost its GPS underground may give its last place again, with no speed.
+bool repeats_place_at_tunnel(const PieceGraph& graph, const Track& track, const Fix& fix) {
+  constexpr float kDrivesInSpeed = 3;
+  constexpr float kMouthWithinS = 20;
+  const match::Motion& motion = track.trace.motion();
+  if (fix.speed_m_s >= 0 || fix.place != motion.place() || !track.is_on_road() || motion.speed_m_s() < kDrivesInSpeed)
+    return false;
+  const map::Map& map = graph.map();
+  const auto is_tunnel = [&](SegmentId id) { return map.segment(id).has(map::Segment::kTunnel); };
+  const SegmentId segment = graph[track.spot().piece].segment;
+  if (is_tunnel(segment)) return true;
+  if (graph.to_head_m(track.spot()) > kMouthWithinS * motion.speed_m_s()) return false;
+  for (const SegmentId next : map.leaving(map.segment(segment).head)) {
+    if (is_tunnel(next) && map.segment(next).road != map.segment(segment).road) return true;
+  }
+  return false;
+}
+
 // A search that finds no way to such a fix takes as long as a hundred others.
 bool needs_wide_search(const Track& track, const Fix& fix) {
   constexpr int64_t kShortGapMs = 6000;
@@ -348,8 +366,14 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
   ++output_.counts.fixes;
   const match::Fix reading{fix.unix_ms, fix.place, fix.heading, fix.speed_m_s, fix.accuracy_m};
   // A track goes only forward in time.
-  if (fix.unix_ms <= times_of(track, use).seen_unix_ms || !track.trace.is_news(reading)) {
+  if (fix.unix_ms <= times_of(track, use).seen_unix_ms || repeats_place_at_tunnel(graph_, track, fix) ||
+      !track.trace.is_news(reading)) {
     ++output_.counts.stale;
+    return Worth::kNone;
+  }
+  // A car whose fixes say nothing of its road is as good as silent, and is taken up again across the gap.
+  if (match::Receiver::claim_of(reading) > kVagueErrorM) {
+    list(fix, {});
     return Worth::kNone;
   }
   if (!track.has_recalled && use != Use::kTracksOnly) recall(track);
