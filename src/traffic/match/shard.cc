@@ -62,7 +62,9 @@ void Shard::advance(Stamp now, const Senders& senders) {
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
     const int64_t upload_unix_ms = queue_[jobs_[last].queued].fix.unix_ms;
-    if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
+    if (is_from_idle_phone(one.fix, track)) {
+      one.worth = leave_out();
+    } else if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
       ledgers_[track].add(one.fix, false);
       tracks_[track].times.note(one.fix.unix_ms);
     } else {
@@ -71,6 +73,20 @@ void Shard::advance(Stamp now, const Senders& senders) {
     if (rewind_due_ && (i + 1 == jobs_.size() || jobs_[i + 1].track != track)) follow_again(track, now);
   }
   jobs_.clear();
+}
+
+bool Shard::is_from_idle_phone(const Fix& fix, uint32_t track) {
+  const LastSent& last = ledgers_[track].last();
+  if (!has_two_phones_[track] && (!TwoPhones::is_leap(last.place, last.unix_ms, fix) || last.place == Coordinate{}))
+    return false;
+  const Track& followed = tracks_[track];
+  const bool has_driven = followed.holds.has_driven() && followed.unix_ms() == last.unix_ms;
+  const auto phones =
+      two_phones_.try_emplace(fix.driver, last.place, last.unix_ms, has_driven, followed.holds.is_in_spell()).first;
+  const bool is_idle = phones->second.is_from_idle_one(fix);
+  has_two_phones_[track] = !phones->second.is_over();
+  if (!has_two_phones_[track]) two_phones_.erase(phones);
+  return is_idle;
 }
 
 FixLedger::Verdict Shard::judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders) {
@@ -284,6 +300,7 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   ledgers_.emplace_back();
   has_recalled_.push_back(false);
   has_rewind_.push_back(false);
+  has_two_phones_.push_back(false);
   was_heard_.push_back(true);
   is_halting_.push_back(false);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
@@ -422,9 +439,11 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
     std::ranges::copy_if(departed_, std::inserter(remembered, remembered.end()),
                          [this](const auto& one) { return matcher_.parted(one.first) != nullptr; });
     decltype(rewinds_) none;
-    serializer(remembered, none);
+    decltype(two_phones_) no_phones;
+    std::vector<bool> has_none(tracks_.size());
+    serializer(remembered, none, no_phones, has_none);
   } else {
-    serializer(departed_, rewinds_);
+    serializer(departed_, rewinds_, two_phones_, has_two_phones_);
   }
   serializer(presences_, was_heard_, has_recalled_, has_rewind_, is_halting_, put_back_);
   if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
@@ -432,6 +451,7 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
 
 void Shard::part_from(uint32_t track) {
   rewinds_.erase(tracks_[track].driver);
+  two_phones_.erase(tracks_[track].driver);
   // A spare track has no ledger.
   if (ledgers_[track].last().unix_ms == 0) return;
   if (!has_recalled_[track]) recall(track);
@@ -456,6 +476,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
       if (kept != track) ledgers_[kept] = std::move(ledgers_[track]);
       has_recalled_[kept] = has_recalled_[track];
       has_rewind_[kept] = has_rewind_[track];
+      has_two_phones_[kept] = has_two_phones_[track];
       is_halting_[kept] = is_halting_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
       ++kept;
@@ -469,7 +490,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   presences_.resize(kept);
   marks_.resize(kept);
   ledgers_.resize(kept);
-  for (std::vector<bool>* flags : {&has_recalled_, &has_rewind_, &is_halting_}) flags->resize(kept);
+  for (std::vector<bool>* flags : {&has_recalled_, &has_rewind_, &has_two_phones_, &is_halting_}) flags->resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }

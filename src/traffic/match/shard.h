@@ -13,6 +13,7 @@
 #include "traffic/match/presence.h"
 #include "traffic/match/rewind.h"
 #include "traffic/match/senders.h"
+#include "traffic/match/two_phones.h"
 
 namespace kestrel::traffic {
 
@@ -85,6 +86,7 @@ class Shard {
   uint32_t find_or_add(DriverHash driver);
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
+  bool is_from_idle_phone(const Fix& fix, uint32_t track);
   // Decides whether a fix is new. Nothing else does.
   FixLedger::Verdict judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders);
   // Gives a new track's ledger and marks what is known of its driver from before.
@@ -128,10 +130,13 @@ class Shard {
   HugeVector<FixLedger> ledgers_;
   std::vector<bool> has_recalled_;
   std::vector<bool> has_rewind_;
+  std::vector<bool> has_two_phones_;
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
   std::unordered_map<DriverHash, Rewind> rewinds_;
+  // A disk gets none of these, as they hold old places.
+  std::unordered_map<DriverHash, TwoPhones> two_phones_;
   // These are the ledgers of the drivers who have no track. A disk gets only those that the matcher remembers too.
   std::unordered_map<DriverHash, FixLedger> departed_;
   // Each is kept until the driver's new clock has reached the old one's last time.
