@@ -11,7 +11,7 @@ Testers have left 327 scripts, each of which shows one bug of an earlier release
 | `load-closed-district-overloads-nodes` | Gave no verdict, as its control was overloaded. It passed its one further run |
 | `wire-timeouts-break-grpc-channel` | Could not start, as the run's folder lacked the npm packages. It passed with them |
 | `traffic-backfill-degrades-live-feed` | **Fails.** Its backfill is not declared, and so [marks its town](feeds.md), which is the safe side and a known issue. A repeated batch does no harm |
-| `audit-silent-jam-ends-early` | **Fails, in three runs of three.** No jam ends. But once the next jam joins their queue, nine streets take 259 s and one takes 235 s, where the case asks for 246 s. With 0.10.0 all take 259 s, and free flow is 52 s. Which change to the estimator moved it is not traced |
+| `audit-silent-jam-ends-early` | **Fails, in three runs of three.** No jam ends. But once the next jam joins their queue, nine streets take 259 s and one takes 235 s, where the case asks for 246 s. With 0.10.0 all take 259 s, and free flow is 52 s. [Since traced and fixed](bugs/audit-silent-jam-ends-early.md#it-came-back-as-a-lighter-jam) |
 | `open-pushback-defeats-retry`, `client-examples-wait-out-one-refusal` | No verdict. They need large matrices to make a node refuse small ones, which it no longer does |
 | `lead-batch-takes-new-fields-in-upgrade` | No verdict. It needs a live node of 0.8.0 beside a new one |
 | `stress-slow-switch-never-ends` | No verdict, as its control found the disk too full to stage a map. The switch that it tests ended in 36 s, with no fresh start |

@@ -94,6 +94,25 @@ bool has_got_through(const Trace& trace) {
          trace.age_s(spell.heard) < kOutflowS;
 }
 
+// How many lines of cars there are, with much open road between them. A few cars alone are no line of their own.
+float lines_of(std::span<const Trace> traces) {
+  constexpr float kOpenRoadBetweenM = 250;
+  constexpr int kCarsOfLine = 4;
+  if (traces.size() < 2 * kCarsOfLine) return 1;
+  boost::container::small_vector<const Trace*, 64> sorted;
+  for (const Trace& trace : traces) sorted.push_back(&trace);
+  std::ranges::sort(sorted, {}, &Trace::from_m);
+  int lines = 0;
+  int cars = 0;
+  float end_m = sorted.front()->to_m;
+  for (const Trace* trace : sorted) {
+    if (trace->from_m > end_m + kOpenRoadBetweenM) cars = 0;
+    end_m = std::max(end_m, trace->to_m);
+    if (trace->is_last && !trace->spell->got_away && is_traffic(*trace->spell) && ++cars == kCarsOfLine) ++lines;
+  }
+  return static_cast<float>(std::max(lines, 1));
+}
+
 // What a queue's cars have done, in all.
 struct Cars {
   // Takes one trace of each spell.
@@ -294,7 +313,7 @@ void Bounds::limit_by_age(std::span<CellDelay> cells) const {
   const auto crawl_s = [](const CellDelay& cell) { return std::min(cell.lost_s, kCrawlSPerM * cell.length_m); };
   float beyond_s = 0.01F;
   for (const CellDelay& cell : cells) beyond_s += cell.lost_s - crawl_s(cell);
-  const float queues = std::max((head_m_ - tail_m_) / kLongQueueM, 1.F);
+  const float queues = std::max((head_m_ - tail_m_) / kLongQueueM, lines_of(traces_));
   const float kept = std::min(queues * std::max(kNewQueueS, longest_s_) / beyond_s, 1.F);
   for (CellDelay& cell : cells) cell.lost_s = std::lerp(crawl_s(cell), cell.lost_s, kept);
 }
