@@ -27,6 +27,8 @@ constexpr float kFloorMostLostS = 1000;
 // A car that a probe has driven freely past is at a kerb or a rank for this long. The promise has half an hour.
 constexpr int32_t kFloorPassedS = 1700;
 constexpr float kFloorFreePace = 2;
+// A car that is not held up itself is a passer, however slow the traffic. The promise has a pace of 4.
+constexpr float kFloorPasserPace = kCrawlPace;
 // So are the cars this near to it. The promise has 100 m.
 constexpr float kInLineM = 80;
 // A passed car that has lost this much is in no slow lane of the traffic, so its speed is not the road's.
@@ -131,10 +133,10 @@ void JamFloor::add(std::span<const Pass> passes, int32_t now) {
   for (const Pass& pass : passes) {
     if (!segments_.contains(pass.segment)) continue;
     const uint32_t index = segments_.index_of(pass.segment);
-    if (!is_watched_[index] || pass.seconds >= kFloorFreePace * free_s(index)) continue;
+    if (!is_watched_[index] || pass.seconds >= kFloorPasserPace * free_s(index)) continue;
     const int32_t left = now - static_cast<int32_t>(pass.age_s);
     passes_.push_back({index, left - static_cast<int32_t>(std::ceil(pass.seconds)), left, pass.left_m, pass.error_m,
-                       pass.is_certain && pass.has_fix});
+                       pass.is_certain && pass.has_fix, pass.partial_m, pass.to_head_m});
   }
 }
 
@@ -311,6 +313,12 @@ void JamFloor::note_passers(int32_t now, Car& car) const {
   for (const FreePass& pass : passers) {
     const bool came_later = static_cast<float>(pass.entered - car.since) + reached_s > kPassingSlackS;
     if (!came_later || pass.entered <= passed) continue;
+    if (pass.partial_m > 0) {
+      const Pass part{.partial_m = pass.partial_m, .to_head_m = pass.to_head_m};
+      const float to_head_m = link.end_m() - car.at_m;
+      if (is_silent && pass.entered > car.since && part.has_covered(to_head_m, to_head_m)) passed = pass.entered;
+      continue;
+    }
     if (is_silent || (pass.is_certain && car.last_slow >= pass.left && was_on_its_road(pass, car)))
       passed = pass.entered;
   }

@@ -96,6 +96,8 @@ class JamFloor {
     float left_m = 0;
     float error_m = 0;
     bool is_certain = false;
+    float partial_m = 0;
+    float to_head_m = 0;
   };
   // The road beside a car that fits it best, which changes only when the car is reported again.
   struct Beside {

@@ -129,8 +129,15 @@ struct Getaway {
   bool is_certain = true;
 };
 
-// A driver has gone from one end of a segment to the other.
+// A driver has gone from one end of a segment to the other, or freely along part of a long one.
 struct Pass {
+  bool is_partial() const { return partial_m > 0; }
+  // Whether a partial one went through a stretch, with room for GPS error. Its ends count from the segment's head.
+  bool has_covered(float from_m, float until_m) const {
+    constexpr float kRoomM = 25;
+    return to_head_m + partial_m > from_m + kRoomM && to_head_m < until_m - kRoomM;
+  }
+
   SegmentId segment;
   uint32_t driver = 0;
   float seconds = 0;
@@ -145,6 +152,9 @@ struct Pass {
   float error_m = 1;
   // Whether one of its fixes lies on the segment. If none does, its way there is only the likeliest.
   bool has_fix = false;
+  // For a partial one, these are how far it went and where it ended. It may have begun before the segment.
+  float partial_m = 0;
+  float to_head_m = 0;
 };
 
 // The time that a car has lost against free flow over its last 200 to 250 m.

@@ -119,10 +119,17 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 
 std::vector<Passage> Spells::add(const Observations& observations) {
   gates_.for_each_on(segments_, observations.passes, [this](const Pass& pass, uint32_t index) {
-    if (pass.is_certain) gates_.edit(index).is_line_driven = std::abs(pass.left_m) < kOnLineM;
+    // Only where cars have been held up since the last passers can part of a segment tell anything.
+    if (pass.is_partial() && lead_of_passers(index) == 1) return;
     const Crossing crossing = crossing_of(pass);
-    if (pass.is_on_highway && corridors_[crossing.index].halts == Corridors::kNever &&
-        ramps_.ramp_beside(pass.segment).valid()) {
+    const bool may_be_on_ramp = pass.is_on_highway && corridors_[crossing.index].halts == Corridors::kNever &&
+                                ramps_.ramp_beside(pass.segment).valid();
+    if (pass.is_partial()) {
+      if (!may_be_on_ramp) doubted_.push_back({pass, crossing});
+      return;
+    }
+    if (pass.is_certain) gates_.edit(index).is_line_driven = std::abs(pass.left_m) < kOnLineM;
+    if (may_be_on_ramp) {
       doubted_.push_back({pass, crossing});
     } else {
       let_through(crossing);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "traffic/estimate/lines.h"
+#include "traffic/estimate/silent_places.h"
 #include "traffic/estimate/spells.h"
 
 namespace kestrel::traffic {
@@ -53,6 +54,20 @@ void Spells::find_ramp_queues() {
 
 void Spells::weigh_doubted() {
   if (doubted_.empty()) return;
+  const auto is_partial = [](const Doubted& one) { return one.pass.is_partial(); };
+  std::vector<uint32_t> indexes;
+  for (const Doubted& one : doubted_ | std::views::filter(is_partial)) indexes.push_back(one.crossing.index);
+  SilentPlaces places{corridors_, std::move(indexes)};
+  for (const Entry& entry : entries_) places.add(entry.spell, now());
+  for (const auto& [pass, crossing] : doubted_ | std::views::filter(is_partial)) {
+    // A driver reports again and again on its way along the segment.
+    if (places.are_passed_by(pass, crossing.index, crossing.passer.entered) &&
+        std::ranges::count(gates_[crossing.index].passers, crossing.passer.driver, &Passer::driver) == 0)
+      let_through(crossing);
+  }
+  std::erase_if(doubted_, is_partial);
+  if (doubted_.empty()) return;
+
   std::vector<SegmentId> held;
   for (const Entry& entry : entries_) {
     const Spell& spell = entry.spell;

@@ -54,6 +54,9 @@ constexpr float kFirstReportS = 7;
 constexpr float kReportEveryS = 3;
 constexpr float kReportParkedEveryS = 15;
 
+// A car that stays on one segment says this often how far it has come, as its trip may begin or end there.
+constexpr float kPartialPassS = 10;
+
 constexpr float kSettledS = 70;
 constexpr float kSettledCreep = 0.1F;
 
@@ -116,7 +119,11 @@ KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, ui
   const bool has_speeds = leg.has_speedometer() || goes_by_speeds(leg);
   const float surely_m_s =
       std::max(leg.to_m_s - leg.speed_error_m_s, has_speeds ? 0 : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s);
-  if (surely_m_s * kSlowPace > piece.free_flow_m_s()) return add_fast(piece, leg, driver, out);
+  if (surely_m_s * kSlowPace > piece.free_flow_m_s()) {
+    add_fast(piece, leg, driver, out);
+    if (entered_s_ > kPartialPassS) list_partial_pass(graph, leg, driver, out);
+    return;
+  }
   // Such a phone cannot tell a queue from ordinary driving, but it does show that a car is still where it was.
   if (is_blind(leg) && !stands_blindly(leg)) return;
   if (may_pull_away(leg)) return add_fast(piece, leg, driver, out);
@@ -169,6 +176,20 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     entered_s_ = ago_s;
     saw_entry_ = true;
   }
+}
+
+void HoldMeter::list_partial_pass(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) const {
+  const bool is_due = std::floor(entered_s_ / kPartialPassS) * kPartialPassS > entered_s_ - leg.elapsed_s;
+  if (!is_due || spell_.is_reported || leg.error_m >= kCertainErrorM || leg.is_off_road || run_m_ <= 0) return;
+  const Piece piece = graph[leg.path.to.piece];
+  const float seconds = std::min(entered_s_, run_s_);
+  out.passes.push_back({.segment = piece.segment,
+                        .driver = driver,
+                        .seconds = seconds,
+                        .age_s = leg.age_s,
+                        .is_on_highway = piece.road_class <= map::RoadClass::kTrunk,
+                        .partial_m = saw_entry_ ? run_m_ : run_m_ * seconds / run_s_,
+                        .to_head_m = graph.to_head_m(leg.path.to)});
 }
 
 void HoldMeter::note_side(const Leg& leg) {

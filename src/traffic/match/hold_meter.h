@@ -72,6 +72,7 @@ class HoldMeter {
   };
 
   void list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
+  void list_partial_pass(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) const;
   void note_side(const Leg& leg);
   bool stays(const Leg& leg) const;
   void note_stay(const Leg& leg);

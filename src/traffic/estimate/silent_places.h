@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "traffic/estimate/corridors.h"
+#include "traffic/estimate/observations.h"
+#include "traffic/spell.h"
+
+namespace kestrel::traffic {
+
+// Where the held cars on some segments were when they fell silent. A driver who has since gone freely through all of
+// those places on a segment has got through its jam, wherever its trip began or ended. Borrows the corridors.
+class SilentPlaces {
+ public:
+  SilentPlaces(const Corridors& corridors, std::vector<uint32_t> indexes);
+
+  // Takes every spell, and the present time.
+  void add(const Spell& spell, int32_t now);
+  // Takes a partial pass on one of the segments, and the time at which it began.
+  bool are_passed_by(const Pass& pass, uint32_t index, int32_t began) const;
+
+ private:
+  // Distances are along the corridor.
+  struct Extent {
+    float from_m = INFINITY;
+    float to_m = -INFINITY;
+    int32_t until = INT32_MIN;
+  };
+
+  const Corridors& corridors_;
+  // They are in order, and each has an extent.
+  std::vector<uint32_t> indexes_;
+  std::vector<Extent> extents_;
+};
+
+}  // namespace kestrel::traffic
