@@ -19,6 +19,7 @@ Status: fixed in 0.11.1. Found by a tester (a model) on 0.11.0.
 - Each fix went to the nearer phone. A car that drove past its home then made the phone there seem to move (1 seed of 60).
 - The first place had to be heard again after the leap. A phone that came on while the car stood could move the track before that (2 of 400). A car that is held up now gets the benefit at once.
 - Once both had seemed to move, nothing was left out any more (1 of 600). The pair now starts anew.
+- A pair lasted for five minutes. A car that jumped once, and later came by its old place, was then taken for two. It now ends once either phone has been silent for 35 s.
 - The phones' own times said which had been heard last, and a test of clocks that are put back failed. The order of arrival says so now.
 
 **Cost.** A held car whose place truly jumps is followed again once it has moved 60 m, or after 35 s. A checkpoint on disk has no pairs, so a new owner that starts from one must see the car move or be held up again.

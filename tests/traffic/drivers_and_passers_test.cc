@@ -29,7 +29,7 @@ double delay_after_passers_s(int passers, double from_m, double to_m) {
   Street street{kMain, {.block_m = 800}};
   for (int car = 0; car < 6; ++car) street.drive(street.queue(2100 - 8 * car, 20, 0.0), 4 * car, {}, 350);
   for (int car = 0; car < passers; ++car) {
-    const double start_s = 355 + 6 * car - from_m / kMain.m_s();
+    const double start_s = 360 + 6 * car - 2060 / kMain.m_s();
     const auto sent = [=](double second) {
       const double at_m = (second - start_s) * kMain.m_s();
       return at_m >= from_m && at_m <= to_m ? std::optional{second} : std::nullopt;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "traffic/estimate/corridors.h"
@@ -17,8 +17,8 @@ class SilentPlaces {
 
   // Takes every spell, and the present time.
   void add(const Spell& spell, int32_t now);
-  // Takes a partial pass on one of the segments, and the time at which it began.
-  bool are_passed_by(const Pass& pass, uint32_t index, int32_t began) const;
+  // Takes a partial pass on one of the segments, and its passer. If it got through, gives that from the first place on.
+  std::optional<Gate::Passer> passer_through(const Pass& pass, uint32_t index, Gate::Passer passer) const;
 
  private:
   // Distances are along the corridor.

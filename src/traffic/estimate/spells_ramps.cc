@@ -60,10 +60,13 @@ void Spells::weigh_doubted() {
   SilentPlaces places{corridors_, std::move(indexes)};
   for (const Entry& entry : entries_) places.add(entry.spell, now());
   for (const auto& [pass, crossing] : doubted_ | std::views::filter(is_partial)) {
+    const std::optional<Passer> passer = places.passer_through(pass, crossing.index, crossing.passer);
     // A driver reports again and again on its way along the segment.
-    if (places.are_passed_by(pass, crossing.index, crossing.passer.entered) &&
-        std::ranges::count(gates_[crossing.index].passers, crossing.passer.driver, &Passer::driver) == 0)
-      let_through(crossing);
+    const auto is_known = [&](const Passer& one) {
+      return one.driver == passer->driver && one.entered >= passer->entered - kSameSpellS;
+    };
+    if (passer && std::ranges::none_of(gates_[crossing.index].passers, is_known))
+      let_through({crossing.index, *passer});
   }
   std::erase_if(doubted_, is_partial);
   if (doubted_.empty()) return;

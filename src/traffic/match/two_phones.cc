@@ -13,7 +13,6 @@ constexpr double kPhoneMovedM = 60;
 constexpr uint8_t kFixesOfMove = 3;
 // The guarantee for jams is for fixes at most 15 s apart, and one may be lost.
 constexpr int64_t kPhoneHeardMs = 35'000;
-constexpr int64_t kPhoneGoneMs = 300'000;
 
 bool is_away_from(Coordinate place, const Fix& fix) {
   return distance_m(place, fix.place) > kPhoneMovedM + 2 * std::max(fix.accuracy_m, 0.F);
@@ -45,7 +44,7 @@ bool TwoPhones::is_from_idle_one(const Fix& fix) {
   Phone& own = phones_[sender];
   const Phone& other = phones_[1 - sender];
   // A fix that fits neither is a stray, or the id has more than two phones.
-  is_over_ = is_leap(own.last, own.last_unix_ms, fix) || fix.unix_ms > other.last_unix_ms + kPhoneGoneMs;
+  is_over_ = is_leap(own.last, own.last_unix_ms, fix) || std::abs(fix.unix_ms - other.last_unix_ms) > kPhoneHeardMs;
   if (is_over_) return false;
   own.last = fix.place;
   own.last_unix_ms = fix.unix_ms;
@@ -54,7 +53,7 @@ bool TwoPhones::is_from_idle_one(const Fix& fix) {
   if (own.fixes == kFixesOfMove && is_away_from(own.first, fix)) own.moved = Moved::kSurely;
   // Both seem to have moved if a car's fix was once taken for the other phone's. Its next leap starts anew.
   is_over_ = own.moved == Moved::kSurely && other.moved == Moved::kSurely;
-  return own.moved < other.moved && is_first_there_ && std::abs(fix.unix_ms - other.last_unix_ms) < kPhoneHeardMs;
+  return own.moved < other.moved && is_first_there_;
 }
 
 }  // namespace kestrel::traffic
