@@ -73,3 +73,40 @@ Its figures are from before the floor was rebuilt, and it was not run again. Bot
 - It leaves what ordinary traffic has learned in a jam, which the served one forgets.
 - It asks the model about every segment near two held drivers, so every red light costs CPU. A cheap first look, as the served one has, would cut that.
 - The drawn tests of `tests/traffic` have not been run with it.
+
+## The baseline for 0.11.1
+
+The sums still build and score with the matcher and floor of 0.11.1, on their old weights. They are not served yet.
+These runs are `kestrel_bench sums-score --seed 9`, with 5% and 15% of cars sending, on recordings of `bench/record_sumo --world short`. Porto has seed 9002, and Monaco 9002 and 9005.
+Both estimators were fitted on other seeds of these two cities, so this is a baseline and no verdict. *Before* is the served estimator without the fixes to passers, second phones, tunnels and the bound.
+
+| | Porto: before | Served | Sums | Monaco: before | Served | Sums |
+|---|---|---|---|---|---|---|
+| Shown within 120 s, of 191 and 30 jams | 91.6% | 91.6% | 91.6% | 86.7% | 86.7% | 93.3% |
+| False jams | 0.052% | 0.052% | 0.087% | 0.092% | 0.092% | 0.066% |
+| Mean error of trips | 151.8 s | 152.1 s | 132.4 s | 96.0 s | 96.0 s | 70.3 s |
+| Answers over twice the truth | 8.7% | 8.7% | 6.0% | 7.7% | 7.7% | 1.7% |
+| Time lost by the choice of driver | 80.6 s | 80.6 s | 62.8 s | 15.4 s | 15.4 s | 12.8 s |
+
+So in this one world of Porto the sums show no more jams, though chance alone moves that share by two points. They time trips better in both cities.
+
+These are from `kestrel_bench jam-families --worlds 100`. The sums were fitted on other seeds of these families, which flatters them. The served figures are from just before the last fix to second phones.
+
+| | Served | Sums |
+|---|---|---|
+| Shown: `blocked-tunnel`, `slow-tunnel` | 7%, 22% | 99%, 100% |
+| Shown: `long-waves`, `sparse-fixes`, `moved-100-200-m` | 84%, 81%, 28% | 100%, 100%, 78% |
+| Overstated: `kerb-stops`, `tunnel-garage`, `new-owners-rank` | 0.3%, 0.1%, 3.2% | 1.2%, 1.7%, 4.5% |
+
+## The steps to serving them
+
+They now ship if at least 94% of jams show in time, most blocked tunnels do, false jams stay under 0.25%, and trips are no worse in SUMO or with the real cabs.
+A probe's whole CPU may grow by a tenth, and the rules on fixes and old queues and the earlier cases must hold. None of these steps has been begun.
+
+1. **Score what would be served.** `Options::jam_estimator` replaces the served delays. Add a mode that takes the greater of the two for each segment, before the floor. The two may miss different jams, and their false jams may add up, so this figure decides whether the rest is worth doing.
+2. **Refit.** Record San Francisco for its lights, beside Porto and Monaco, and judge on a city that no fit or choice has seen. The weights have seen Malta too, so either drop it from the fit or use a fifth extract. This needs SUMO and PyTorch. Delete old examples first, as the matcher has changed.
+3. **Take each leg once.** Check that a `Rewind`, a spare track and a replay give the sums no leg twice, and that old fixes raise no jam. Run `tests/traffic` with the combination, above all its tests of fixes' order, old queues and tunnels.
+4. **Add a first look.** Ask the network only where the served estimator has no jam yet, and two cars have lost more than a red light or are overdue at a tunnel. Judge that by `bench/counts`. The whole replay of Porto took 2% to 4% longer with the sums, in one run each, but most of that time may be the scorer's.
+5. **Give them to followers.** `JamEstimator` needs a `serialize` that the test of kept members covers, with the limits of `traffic/privacy.h`. The network must give the same bits on every node, or its verdicts must travel with the owner's steps as the served one's do.
+6. **Give them a summary,** from feature level 4. Until then a new owner has only the served estimator for its first minutes, which `--lose-owners` scores.
+7. **Move the code and weights into `src/traffic`,** and run the real cabs and the earlier cases.
