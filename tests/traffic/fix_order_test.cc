@@ -98,6 +98,47 @@ TEST(FixOrder, APlainJamShowsThoughItsFixesOvertakeEachOther) {
   }
 }
 
+using Feed = std::function<void(Street&, std::vector<Fix>)>;
+
+// Replaces each car's uploads by what the feed makes of its fixes, which are in order of time.
+void feed_cars(const Feed& feed, Street& street) {
+  std::map<DriverHash, std::vector<Fix>> cars;
+  for (const auto& [at_s, fix] : std::exchange(street.uploads(), {})) cars[fix.driver].push_back(fix);
+  for (const auto& [driver, fixes] : cars) feed(street, fixes);
+}
+
+double delay_of_plain_jam_s(Random& random, const Feed& feed) {
+  Street street{kMain};
+  const Car phone{.every_s = 4, .has_sensors = random.chance(0.7)};
+  const double start_s = random.uniform(0, 20);
+  for (int car = 0; car < 3; ++car) street.drive(street.queue(560 - 40 * car, 99, 0.0), start_s + 2 * car, phone, 420);
+  feed_cars(feed, street);
+  return street.delays(280, 320).least_s;
+}
+
+// Between a phone's uploads, its gateway repeats the last fix that it has, with a new time and the same number.
+TEST(FixOrder, APlainJamShowsAmongNumberedRepeats) {
+  for (uint64_t seed = 0; seed < seed_count(60); ++seed) {
+    Random random{seed};
+    const double upload_s = std::array{20.0, 30.0, 40.0}[random.below(3)];
+    const int64_t beat_ms = std::array{500, 2000, 3500}[random.below(3)];
+    const auto sent_s = [=](const Fix& fix) { return (std::floor(second_of(fix) / upload_s) + 1) * upload_s; };
+    const Feed feed = [=](Street& street, std::vector<Fix> fixes) {
+      for (size_t at = 0, known = 0; at < fixes.size(); ++at) {
+        fixes[at].sequence = sequence_of(at);
+        street.upload(fixes[at], sent_s(fixes[at]));
+        const double beat_s = second_of(fixes[at]) + static_cast<double>(beat_ms) / 1000;
+        while (known <= at && sent_s(fixes[known]) <= beat_s) ++known;
+        if (known == 0) continue;
+        Fix repeat = fixes[known - 1];
+        repeat.unix_ms = fixes[at].unix_ms + beat_ms;
+        street.upload(repeat, beat_s);
+      }
+    };
+    EXPECT_GE(delay_of_plain_jam_s(random, feed), 59.5) << "seed " << seed;
+  }
+}
+
 TEST(FixOrder, AQueueCostsAsMuchThoughItsFixesOvertakeEachOther) {
   for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
     const auto mean_delay_s = [=](bool is_shuffled) {

@@ -48,19 +48,23 @@ FixLedger::Verdict FixLedger::add(const Fix& fix, bool is_frozen) {
   const bool leaves_gap = elapsed_ms > std::min(kLongestLegMs, every_ms_ + kLeastGapMs);
   const Gap gap = leaves_gap ? Gap{last_.unix_ms, fix.unix_ms} : Gap{};
   every_ms_ = static_cast<int32_t>(std::min(elapsed_ms, kLongestLegMs));
-  if (leaves_gap || !has_same_place) {
+  const bool has_same_number = fix.sequence != 0 && numbers_.is_restamped(fix);
+  if (leaves_gap || !(has_same_place || has_same_number)) {
     if (last_.unix_ms - moved_unix_ms_ > FixTimes::kGapMs) close_echoes(fix.driver);
     if (leaves_gap) open(gap);
     moved_unix_ms_ = fix.unix_ms;
   }
   last_.follow(fix);
-  const bool has_same_number = fix.sequence != 0 && numbers_.is_restamped(fix);
   return {has_same_number || (has_same_place && is_frozen) ? Kind::kRestamped : Kind::kLatest, gap};
 }
 
 FixLedger::Verdict FixLedger::add_late(const Fix& fix, bool is_frozen) {
   if (!lacks(fix)) return {Kind::kRepeat};
-  if (fix.unix_ms > moved_unix_ms_) return {Kind::kLate, {std::exchange(moved_unix_ms_, fix.unix_ms), last_.unix_ms}};
+  if (fix.unix_ms > moved_unix_ms_) {
+    // Only repeats have overtaken it, so it is the phone's newest, which its gateway will repeat next.
+    if (fix.sequence != 0) numbers_.note_late(fix);
+    return {Kind::kLate, {std::exchange(moved_unix_ms_, fix.unix_ms), last_.unix_ms}};
+  }
   Gap& gap = gaps_[gap_for(fix) - gaps_.begin()];
   const Gap before = gap;
   if (fix.unix_ms - gap.from_unix_ms <= kLongestLegMs) {
@@ -75,7 +79,7 @@ FixLedger::Verdict FixLedger::add_late(const Fix& fix, bool is_frozen) {
 
 bool FixLedger::lacks(const Fix& fix) const {
   if (fix.unix_ms <= moved_unix_ms_) return gap_for(fix) != gaps_.end();
-  return fix.unix_ms < last_.unix_ms && fix.place != last_.place;
+  return fix.unix_ms < last_.unix_ms && (fix.place != last_.place || (fix.sequence != 0 && numbers_.comes_next(fix)));
 }
 
 FixLedger::Gaps::const_iterator FixLedger::gap_for(const Fix& fix) const {
