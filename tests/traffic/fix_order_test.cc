@@ -139,6 +139,46 @@ TEST(FixOrder, APlainJamShowsAmongNumberedRepeats) {
   }
 }
 
+// One upload has up to three more fixes, which a machine with a fast clock has stamped.
+TEST(FixOrder, APlainJamShowsAfterFixesFromTheFuture) {
+  for (uint64_t seed = 0; seed < seed_count(60); ++seed) {
+    Random random{seed};
+    const size_t first = 1 + random.below(20);
+    const size_t count = 1 + random.below(3);
+    const Feed feed = [=](Street& street, std::vector<Fix> fixes) {
+      for (size_t at = 0; at < fixes.size(); ++at) {
+        if (seed % 2 == 0) fixes[at].sequence = sequence_of(at);
+        street.upload(fixes[at], second_of(fixes[at]));
+      }
+      for (Fix early : std::span{fixes}.subspan(first, count)) {
+        early.unix_ms += 280'000;
+        street.upload(early, second_of(fixes[first + count - 1]));
+      }
+    };
+    EXPECT_GE(delay_of_plain_jam_s(random, feed), 59.5) << "seed " << seed;
+  }
+}
+
+// Ten machines stamp each car's fixes in turn, and one's clock is fast.
+TEST(FixOrder, AFewEarlyStampsJamNoFreeRoad) {
+  for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
+    Random random{seed};
+    const int64_t ahead_ms = std::array{30'000, 40'000, 50'000, 60'000}[random.below(4)];
+    Street street{kMain};
+    street.drive_every(12, street.free_flow(), 0, 300, {.every_s = 4, .has_sensors = random.chance(0.7)});
+    const Feed feed = [&](Street& to, std::vector<Fix> fixes) {
+      const size_t turn = seed < 10 ? seed : random.below(10);
+      for (size_t at = 0; at < fixes.size(); ++at) {
+        const double at_s = second_of(fixes[at]);
+        if (at % 10 == turn) fixes[at].unix_ms += ahead_ms;
+        to.upload(fixes[at], at_s);
+      }
+    };
+    feed_cars(feed, street);
+    EXPECT_LT(street.delays(100, 300).most_s, 20) << "seed " << seed;
+  }
+}
+
 TEST(FixOrder, AQueueCostsAsMuchThoughItsFixesOvertakeEachOther) {
   for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
     const auto mean_delay_s = [=](bool is_shuffled) {

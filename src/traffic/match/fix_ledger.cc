@@ -47,7 +47,8 @@ FixLedger::Verdict FixLedger::add(const Fix& fix, bool is_frozen) {
   const int64_t elapsed_ms = fix.unix_ms - last_.unix_ms;
   const bool leaves_gap = elapsed_ms > std::min(kLongestLegMs, every_ms_ + kLeastGapMs);
   const Gap gap = leaves_gap ? Gap{last_.unix_ms, fix.unix_ms} : Gap{};
-  every_ms_ = static_cast<int32_t>(std::min(elapsed_ms, kLongestLegMs));
+  every_ms_ = static_cast<int16_t>(std::min(elapsed_ms, kLongestLegMs));
+  leapt_at_s_ = 0;
   const bool has_same_number = fix.sequence != 0 && numbers_.is_restamped(fix);
   if (leaves_gap || !(has_same_place || has_same_number)) {
     if (last_.unix_ms - moved_unix_ms_ > FixTimes::kGapMs) close_echoes(fix.driver);
@@ -75,6 +76,13 @@ FixLedger::Verdict FixLedger::add_late(const Fix& fix, bool is_frozen) {
   }
   const bool is_restamped = fix.place == last_.place && (is_frozen || numbers_.is_last_number(fix));
   return {is_restamped ? Kind::kRestamped : Kind::kLate, before};
+}
+
+bool FixLedger::believes_leap(Stamp received) {
+  constexpr uint16_t kDoubtedS = 7;
+  const uint16_t now_s = std::max<uint16_t>(static_cast<uint16_t>(to_ms(received) / 1000), 1);
+  if (leapt_at_s_ == 0) leapt_at_s_ = now_s;
+  return static_cast<uint16_t>(now_s - leapt_at_s_) >= kDoubtedS;
 }
 
 bool FixLedger::lacks(const Fix& fix) const {

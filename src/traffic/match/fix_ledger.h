@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <optional>
 
+#include "base/stamp.h"
 #include "traffic/known_driver.h"
 #include "traffic/match/fix_numbers.h"
 
@@ -62,6 +63,9 @@ class FixLedger {
 
   // Call it once for each arrival. `is_frozen` says that the fix's sender had lost its phones at that time.
   Verdict add(const Fix& fix, bool is_frozen);
+  // Call it before `add` for a fix whose stamp has leapt into the future, and leave that out unless it is believed. The
+  // driver's clock was put forward only if such fixes have kept coming for a while, with no sound one among them.
+  bool believes_leap(Stamp received);
   // The latest fix has been taken to show where the car is, even if it repeated a place.
   void note_believed() { moved_unix_ms_ = last_.unix_ms; }
   // Whether a fix that is not the latest would be new.
@@ -79,7 +83,7 @@ class FixLedger {
   // Leaves no place, nor any hash of one, but for the last place if it is that one.
   void forget_places(Coordinate kept = {});
 
-  void serialize(auto& serializer) { serializer(last_, moved_unix_ms_, every_ms_, numbers_, gaps_); }
+  void serialize(auto& serializer) { serializer(last_, moved_unix_ms_, every_ms_, leapt_at_s_, numbers_, gaps_); }
 
  private:
   using Gaps = boost::container::small_vector<Gap, 1>;
@@ -94,7 +98,9 @@ class FixLedger {
   // All fixes since this time have repeated the last place, and none was believed.
   int64_t moved_unix_ms_ = 0;
   // This is the time between the last two fixes, up to kLongestLegMs.
-  int32_t every_ms_ = kLongestLegMs;
+  int16_t every_ms_ = kLongestLegMs;
+  // If fixes have leapt since the last one, this is when the first came, in seconds modulo 2^16. Else it is 0.
+  uint16_t leapt_at_s_ = 0;
   FixNumbers numbers_;
   // They are in no order, and do not overlap.
   Gaps gaps_;

@@ -27,6 +27,14 @@ constexpr float kFastSpeed = 8;
 constexpr DriverHash kSpareTracks = 7;
 // So much of a drive gives speeds.
 constexpr int64_t kTellingMs = 50'000;
+constexpr int64_t kOnTimeMs = int64_t{1000} * FixTimes::kOnTimeS;
+
+// Whether a fix has come well before its time, and so much later by its stamp than its driver's one before. It has then
+// overtaken nothing, and was stamped by a clock that is further ahead than the driver's was known to be.
+bool leaps_ahead(const Shard::Queued& one, int64_t before_unix_ms, int64_t lead_s) {
+  return one.fix.unix_ms - one.received.unix_ms >= kOnTimeMs + 1000 * std::max<int64_t>(lead_s, 0) &&
+         before_unix_ms != 0 && one.fix.unix_ms - before_unix_ms >= kOnTimeMs;
+}
 
 }  // namespace
 
@@ -92,6 +100,12 @@ bool Shard::is_from_idle_phone(const Fix& fix, uint32_t track) {
 FixLedger::Verdict Shard::judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders) {
   const Fix& fix = one.fix;
   if (!has_recalled_[track] && one.use != Use::kTracksOnly) recall(track);
+  // Most fixes are not early at all, which saves looking up the lead.
+  if (leaps_ahead(one, ledgers_[track].last().unix_ms, 0) &&
+      leaps_ahead(one, ledgers_[track].last().unix_ms, matcher_.times_of(tracks_[track], one.use).lead_s) &&
+      !ledgers_[track].believes_leap(one.received.stamp)) {
+    return {FixLedger::Kind::kRestamped};
+  }
   note_clock_put_back(one, track);
   // A repeat by a clock that has since been put right seems to have a new time.
   if (note_clock_put_right(one, track, upload_unix_ms)) return {FixLedger::Kind::kRestamped};
@@ -121,13 +135,17 @@ std::optional<int64_t> Shard::numbered_step_ms(const Fix& fix, uint32_t track, i
 
 size_t Shard::end_of_upload(size_t job) const {
   const auto received = [this](size_t at) { return queue_[jobs_[at].queued].received.unix_ms; };
-  while (job + 1 < jobs_.size() && jobs_[job + 1].track == jobs_[job].track && received(job + 1) == received(job))
+  const uint32_t track = jobs_[job].track;
+  while (job + 1 < jobs_.size() && jobs_[job + 1].track == track && received(job + 1) == received(job)) {
+    // A stray stamp tells nothing of the clock that made the others.
+    const int64_t unix_ms = queue_[jobs_[job].queued].fix.unix_ms;
+    if (has_recalled_[track] && leaps_ahead(queue_[jobs_[job + 1].queued], unix_ms, tracks_[track].times.lead_s)) break;
     ++job;
+  }
   return job;
 }
 
 bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms) {
-  constexpr int64_t kOnTimeMs = int64_t{1000} * FixTimes::kOnTimeS;
   const FixTimes& times = tracks_[track].times;
   const int64_t early_ms = upload_unix_ms - one.received.unix_ms;
   if (const auto before = put_back_.find(one.fix.driver); before != put_back_.end()) {
@@ -136,8 +154,11 @@ bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t uplo
   }
   if (early_ms >= kOnTimeMs) return false;
   const bool was_ahead = times.seen_unix_ms - one.received.unix_ms >= kOnTimeMs;
-  if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || ledgers_[track].lacks(one.fix)) return false;
-  if (!matcher_.was_put_right(tracks_[track], one.fix, one.received.unix_ms - upload_unix_ms)) return true;
+  if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms) return false;
+  // A fix in a gap is a late one, unless a single fix is all that says that the clock is fast.
+  const bool is_lacking = ledgers_[track].lacks(one.fix);
+  if (is_lacking && !ledgers_[track].is_heard_once()) return false;
+  if (!matcher_.was_put_right(tracks_[track], one.fix, one.received.unix_ms - upload_unix_ms)) return !is_lacking;
   turn_back(track, one.fix, 0);
   return false;
 }
