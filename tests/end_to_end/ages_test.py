@@ -152,6 +152,11 @@ class Backfills(Feed):
         self.start_feed()
         for receipt in receipts:
             self.assertEqual(self.reason_once_covered(receipt), "")
+        # Nor do declared ones that come while the feed runs.
+        reply = self.call("PushProbes", {"probes": self.old_trips("json2"), "backfill": True, "sender": "depot"})
+        self.assertEqual(self.reason_once_covered(reply["receipt"]), "")
+        self.assertEqual(self.reason_once_covered(self.push_file("file2")), "")
+        self.assertEqual(self.reason_once_covered(self.push_topic("topic2")), "")
 
 
 class UndeclaredBackfills(Backfills):

@@ -1,5 +1,6 @@
 """Ingest nodes with anchors, whose volumes are restored or who are salvaged apart."""
 
+import json
 import os
 import shutil
 import signal
@@ -21,6 +22,10 @@ class Anchors(Nodes):
     def await_status(self, name, words):
         wait_for(f"status to say '{words}'", lambda: words in run("status", "--url", self.url(name)).stdout)
 
+    def nodes_with_a_warning(self):
+        nodes = json.loads(run("status", "--url", self.url("i0"), "--json").stdout or "{}").get("nodes", [])
+        return {one["node"]["name"] for one in nodes if "anchorWarning" in one.get("report", {})}
+
     def salvage(self, name):
         self.await_start(name)
         words = ["members", "salvage", "--url", self.url(name), "--accept-data-loss"]
@@ -29,6 +34,7 @@ class Anchors(Nodes):
     def test_a_restored_volume_waits_for_the_peer_though_no_query_node_knows_better(self):
         self.found(ALL, "q0")
         self.await_status("i0", "i0, i1, i2: the anchor may be on the data's disk")
+        wait_for("the same in JSON", lambda: self.nodes_with_a_warning() == set(ALL))
         usual = self.trip_ms("q0")
         self.kill("i2", "i1", "q0")
         restore = self.snapshot_volume("i1")

@@ -569,6 +569,9 @@ class CheckerTest(unittest.TestCase):
             return Story().fault("power", 611, 614, down=INGEST).step(612, 620, [90] * 3).lapse(619, free_at)
 
         self.assertEqual(story(622).broken(), set())
+        self.assertEqual(story(635).broken(), set())
+        self.assertEqual(story(637).broken(), {"O1"})
+        self.assertEqual(story(637).change("lapse 637", age=15_000).broken(), set())
         self.assertEqual(story(660).broken(), {"O1"})
         self.assertEqual(story(660).change("lapse 660", **MARKED).broken(), {"O1"})
         self.assertEqual(story(660).change("lapse 660", age=280_000, **MARKED).broken(), {"O1"})

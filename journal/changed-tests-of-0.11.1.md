@@ -1,0 +1,58 @@
+# The tests that 0.11.1 changed
+
+A test that was wrong may be replaced only by one as strict, and someone who did not write the change must check that. The reader here is a model, which wrote none of these changes. It read every hunk since 0.11.0 that alters or deletes a line in `tests/`, `bench/` or `docs/promises.md`, up to the commit that adds this file, with its author's reasons. The verdicts are by reading: no bug was planted to compare an old test with its successor. New tests are left out.
+
+## Weaker
+
+| Test | How it is weaker | What still holds, or why it stays |
+|---|---|---|
+| E6, `Snap.faults` in `oracles/snapping.py` | A route's start is not judged at all if its first leg is empty and it lies up to 24 m behind the driver. The oracle does not check that this place is the stop's, that the two segments join, or that the road is open. It allows the new rule, but never demands it | The old oracle rejected what the new rule asks for. A start that is further back, ahead, or not at a stop is still a fault, and `oracles_test.py` shows that. To be as strict, it must score the stop too |
+| `test_haproxy_takes_grpc_calls_past_a_node_that_is_cut_off` | The large query's part runs without the shipped 80 ms limit, and its short try always reaches a sound node. So a short try that meets the cut node is not covered | That part is an expected failure, which still shows its bug on the long try. The 120 pushes are unchanged. Scripted nodes now refuse a large call's short try, as real ones do |
+| `bench/counts.json` | A probe may take 5.8% more instructions and 17% more cache misses | It is the cost of [a fix](each-fix-once.md). The other budgets are unchanged |
+| `bench/counts_bench.cc` | It counts on a copy of the map, so the thread that checks the map's file is in no budget | That thread goes by the clock, and would make the counts vary. The same work is counted as in 0.11.0 |
+| `Backfills` in `ages_test.py` | An undeclared upload must mark only if it came before the feed. Declared uploads were no longer tried beside a running feed | The first follows the new rule. **The reader put the second back**, for all three ways to push |
+| G11, in `rules/dispatch.py` | No leg is compared with a call of its own. A tour for now, or one that spans two slots, has no twin | Each leg is still recomputed on its export. Within one slot it is stricter: five fields of the whole reply must equal the plain route's, with no exception for junctions or headings |
+| O6, in `rules/overrides.py` | After any step of the clocks, an end may be late by the time for which all ingest nodes were down, and 5 s for each outage | It is stricter otherwise, as clocks that were ahead at the setting no longer excuse a late end |
+| `checker_test.py`, an override's return | It tried only 2 s and 40 s after the step, where it had tried both sides of the 15 s bound | **The reader put those three cases back**, and they pass |
+| `MeasuredMemory.LengthsGiveWayFirst*` | Lengths stay away for 45 s, where it was at least 100 s | That is the new design, and the test now pins the very snapshot at which they return |
+| `AShelfKeepsTheOldestClaimed*` | The oldest claimed snapshot no longer stays when there is no room | That is the new design. The test now checks the bytes that are charged too |
+| `docs/promises.md`, the clocks | It assumes that a quarter of the drivers and vendors are prompt, where it was a quarter of the fixes | Neither implies the other. A few prompt senders of many fixes no longer suffice |
+
+## Stricter
+
+| Test | Why |
+|---|---|
+| `one_door_test.py` | It waits for the loss by the relay's metrics, since `/ready` no longer names it. All outcomes are checked as before, and `/ready` must be 200 |
+| O1 and A7, with their tests in `checker_test.py` | No step of running clocks excuses a lapse, and no clock excuses a tour's start |
+| E6 for a moved pickup | It must keep all its own positions. That it may keep closed ones is the new rule |
+| `docs/promises.md`, on overrides, clones, restores and boot clocks | More faults are covered. For a restore, the condition is now stated by what vouches for the disk |
+| `CalendarSteps.StartAndEndNoClosureForGood` | A closure with no start must hold under fast clocks, where it had to lapse |
+| `Ledger.*` | The workloads and seeds are the same, and an override must hold, not only be listed. The allowances apply only to the new kinds of work |
+| `SourcesOnSeeds`, `YoungLateFeed`, `RareLateBatches` | Marks end sooner, and an expected failure has become a demand |
+| `OldFixes` and seven tests of `Uploads` | The same bounds hold for uploads that are not declared |
+| `tour_legs_test.cc`, now `tours_test.cc` | Whole replies are compared with no exceptions, in over 1,000 tours. It has 40 towns for the earlier 60 |
+| `tours_test.py`, wrong clocks | It has a third node, and a lower bound of 1 s |
+| `trip_slots_test.py`, and D2 | Each pair must equal itself alone, and both places must be listed |
+| `anchor_test.py`, unfit anchors | It tries four on both roles, where it tried one |
+| `voters_test.py` | `members forget` must work the first time |
+| `layers_test.py` | A vendor's file that is too old must be listed as not in effect |
+| `Forecasts.NoneOutlasts*`, `Trails`, `archive_test.cc`, `plant-store-bugs` | Each gains a case. One planted bug's pattern was mended, but its author did not run the script |
+
+## As strict
+
+| Test | What changed |
+|---|---|
+| `level_keeper_test.cc`, `placing_test.cc`, `one_time_test.cc`, and the tests of two, last and frozen releases | They name level 2 or 4, where "the level before this one" meant 2. `LiftsAnOlderStore*` demands the same number as before |
+| `tours_test.py`, `verify` and a shut-in stop | The old test demanded the bug. A forged tour is still refused, now with a dwell that is too short |
+| `clients_test.py` | The old test demanded the bug. It holds for a route with no token, and a new one covers the rest |
+| `Evaluation.SkipsIdleYears` | It demands free flow, to 1%, where it demanded the stale speeds to 5% |
+| `OldWeek.ItGoesToANewMap*` | The former week returns only where the served map has none. A new test covers the other case |
+| `ANodeWithNoAnchorSaysSo`, `NoAnchors` | No node lacks an anchor now, so they test the warnings that are left. The field `anchorWarning` of `status --json` lost its check, which **the reader put back** in `Anchors` |
+| `Disks`, `YoungCopy`, `upgrade_test.py`, `local_store.h`, `FaultyDisk` | They waive the new default anchor, to reach the same states as before. `DefaultAnchors` tests the default |
+| The other tests of `label_keeper_test.cc`, `metric_cache_test.cc` and `engine_test.cc` | They go by one budget in bytes. The deleted ones tested rules that are gone, and each has a successor |
+| `fix_test.cc`, `probes_test.cc`, `odd_probes_test.cc` | Format 5 is the foreign one, and fixes are counted by unpacking them |
+| `kept_members_test.py` | It lists three new members as scratch, which it takes on trust as it does the others |
+| `python_fields_test.py` | Its filler stops at one level of a new recursive field |
+| `BROKEN_OFF` in `harness.py` | Calls to a node that may be down take a cut reply or handshake for no answer too |
+| `chart_test.py`, `containers.py`, `bench/node_start`, the harnesses | Set-up has moved, and they accept a disk with no journal. `UnsafeDisk` tests the refusal |
+| `item_limit_test.cc`, `archive_test.cc`, `closures.h`, `fed_towns.cc`, `simulated_cluster.cc`, `machine.cc`, `nodes.py` | They follow new names and signatures, or gain an ability. The simulated riders have ids of their own |
