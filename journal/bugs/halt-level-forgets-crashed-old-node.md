@@ -8,4 +8,4 @@ Status: open. Found by a model, with real processes.
 
 **Why it stays.** No fix was tried. The list would have to outlive the old release's processes. Start such a node on the new release.
 
-**Test.** There is none. [A long cut](ops-cut-in-upgrade-freezes-answers.md) has the same result.
+**Test.** `CrashedOldNode.HoldsTheLevelIfItWentBeforeThat` is expected to fail. [A long cut](ops-cut-in-upgrade-freezes-answers.md) has the same result.

@@ -5,6 +5,7 @@
 
 #include "identity/extracts.h"
 #include "map/identity/same_road.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "traffic/carry_over.h"
 
@@ -70,6 +71,22 @@ TEST_F(ManySwitches, KeepEachEndedSpellAndDriverOnce) {
       ASSERT_THAT(estimate.drivers, SizeIs(1));
     }
   }
+}
+
+// Every checkpoint lists its region's drivers, so what spreads here is stored many times over.
+TEST_F(ManySwitches, SpreadNoDriverFurtherThanTheFirstRoundTripDoes) {
+  for (const RegionId region : map_.regions())
+    sealed_[region].drivers = {{.driver = region.value + 1, .times = {kNowUnixMs}}};
+  std::vector<size_t> known;
+  for (int done = 0; done < kRoundTrips; ++done) {
+    switch_and_seal();
+    switch_and_seal();
+    known.push_back(0);
+    for (const Estimate& estimate : sealed_) known.back() += estimate.drivers.size();
+  }
+  std::cout << sealed_.size() << " drivers are listed " << testing::PrintToString(known) << " times\n";
+  ASSERT_GE(known.front(), sealed_.size());
+  test::expect_known_bug("brink-map-switches-fill-disk", known.back() <= known.front());
 }
 
 TEST_F(ManySwitches, ASealThatIsFullOfCopiesShrinksAtTheNextRestore) {

@@ -1,0 +1,11 @@
+# Answers stay degraded for 34 s after a power cut
+
+Status: open. Found by a tester (a model), with real processes of 0.11.0, in 2 runs of 2.
+
+**Seen.** An eighth of a platform, on idle machines, lost power for 3 s after two minutes of probes. Calls failed for 16 s after the nodes had started, and answers were degraded for 34 s, where the promise is 20 s. With a twentieth of the drivers it took 17 s.
+
+**Likely cause.** `Owner::start_from` builds each region's graphs again, for about 1 s a region. The owner then matches all probes since its checkpoint, oldest first, which is up to 3.9 M on each machine. Only probes from after the restart can date a region, and they wait behind those.
+
+**Why it stays.** No fix was tried.
+
+**Test.** There is none. The delay is CPU time at that size, so a real test would depend on the machine's speed, and a simulated one would only give back the delay that it had set.
