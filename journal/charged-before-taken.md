@@ -31,6 +31,7 @@ Regions count for at least 120 bytes a segment from when they are ordered. The u
 
 - A refusal that only later uses stand in the way of is remembered as demand, and shrinks their shares. The stager then drops the least rewarding labels at once. They stay charged until their heaps have shrunk.
 - Each use but labels has a floor, or a node that its regions fill would refuse every departure and large call for good. The floors are 3/16 of the limit in all, and come out of the map's pages on such a node.
+- A floor is smaller than the largest lawful [request](bugs/idle-node-refuses-lawful-batch.md) or [answer](bugs/four-matrices-shut-out-large-answers.md) on a small node, so a holder that is nearly alone may overdraw.
 - The random test found a fault in the first version. A share left out the floors of later uses, so it could not always be had, and labels would have been dropped in vain.
 - Small calls are not charged, as threads would contend for the budget. Each thread's are bounded, and the base has them.
 

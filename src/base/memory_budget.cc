@@ -66,8 +66,10 @@ uint64_t MemoryBudget::held(Use use) const {
   return account(use).held;
 }
 
-void MemoryBudget::set_base(uint64_t bytes, Instant now) {
+void MemoryBudget::set_base(uint64_t bytes, Instant now, uint64_t evictable) {
+  KESTREL_CHECK(evictable <= bytes);
   const std::scoped_lock lock{mutex_};
+  evictable_ = evictable;
   base_peak_.note(base_ = bytes, now);
   for (Account& one : accounts_) one.earlier_demand.note(std::exchange(one.demand, one.held), now);
 }
@@ -84,6 +86,22 @@ bool MemoryBudget::try_take(Use use, uint64_t bytes) {
   }
   add(use, bytes);
   return true;
+}
+
+bool MemoryBudget::try_overdraw(Use use, uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  uint64_t total = base_ - evictable_, unused_floors = 0;
+  for (size_t i = 0; i < kUses; ++i) {
+    const auto one = static_cast<Use>(i);
+    const uint64_t held = account(one).held + (one == use ? bytes : 0);
+    total += held;
+    unused_floors += floor(one) - std::min(floor(one), held);
+  }
+  total += unused_floors;
+  if (total <= limit_) return add(use, bytes), true;
+  if (total - account(Use::kLabels).held <= limit_)
+    account(use).demand = std::max(account(use).demand, account(use).held + bytes + unused_floors);
+  return false;
 }
 
 void MemoryBudget::take(Use use, uint64_t bytes) {

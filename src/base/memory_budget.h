@@ -17,7 +17,7 @@ namespace kestrel {
 // The invariant is that a charge is granted only if everything then fits the limit, or if its use stays within its
 // floor. A use has a right to all that the base and the uses before it leave, which is its *share*. If a later use
 // stands in the way, the charge is refused, and the later one's share shrinks. Whoever holds more than a share must
-// give the rest up.
+// give the rest up. The one exception is try_overdraw().
 class MemoryBudget {
  public:
   // The first comes first.
@@ -57,11 +57,14 @@ class MemoryBudget {
   uint64_t share(Use use) const;
   uint64_t held(Use use) const;
 
-  // Call it often, as it also lets the peaks age.
-  void set_base(uint64_t bytes, Instant now);
+  // Call it often, as it also lets the peaks age. `evictable` is the part of the base that the kernel can take back.
+  void set_base(uint64_t bytes, Instant now, uint64_t evictable = 0);
 
   // These are for holders that cannot keep a Charge.
   bool try_take(Use use, uint64_t bytes);
+  // This is for a lone call that is larger than its use's share. It may displace what is evictable, but must fit the
+  // limit beside all the rest and every floor. If only labels stand in its way, it is refused and their share shrinks.
+  bool try_overdraw(Use use, uint64_t bytes);
   void take(Use use, uint64_t bytes);
   void give_back(Use use, uint64_t bytes);
 
@@ -82,6 +85,7 @@ class MemoryBudget {
   const uint64_t limit_;
   mutable std::mutex mutex_;
   uint64_t base_ = 0;
+  uint64_t evictable_ = 0;
   RecentPeak base_peak_{kBaseRemembered};
   std::array<Account, kUses> accounts_;
 };

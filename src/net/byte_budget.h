@@ -22,11 +22,15 @@ constexpr Duration kPacePeriod = 2s;
 class ByteBudget {
   struct Total {
     size_t limit() const;
+    // `taken_now` already has the growth from `from` to `to`.
+    bool try_charge(size_t from, size_t to, size_t taken_now) const;
 
     const size_t most;
     const std::shared_ptr<MemoryBudget> memory;
     const MemoryBudget::Use use;
     std::atomic<size_t> taken{0};
+    // This is the part of `taken` that holders of up to 1 MiB have.
+    std::atomic<size_t> ordinary{0};
   };
 
  public:
@@ -41,7 +45,8 @@ class ByteBudget {
     ~Share() { set(0); }
 
     // Fails, and changes nothing, if the holder would grow beyond what is left. Those of over 1 MiB leave the last
-    // quarter to others, so that ordinary batches and answers pass while the largest are refused.
+    // quarter to others, so that ordinary batches and answers pass while the largest are refused. A holder that is
+    // nearly alone may go beyond what the node's memory leaves, so that an idle node can answer any lawful call.
     bool try_set(size_t bytes);
     // For bytes that are held anyway.
     void set(size_t bytes);

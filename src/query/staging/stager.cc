@@ -142,7 +142,7 @@ MemoryAccount Stager::measure() {
                               .idle = costs.idle + labels.idle};
   const uint64_t charged =
       std::max(charged_before, charged_to_calls()) + labels_.note_heaps(labels.taken + labels.idle);
-  budget_->set_base(account.base(charged, held_segments_), BootClock::now());
+  budget_->set_base(account.base(charged, held_segments_), BootClock::now(), account.pages);
   return account;
 }
 
