@@ -1,6 +1,6 @@
 # Four large matrices made a small node refuse every large answer for 45 s
 
-Status: fixed. Found by a tester (a model). It came with [the one budget](../charged-before-taken.md), and was in no release.
+Status: fixed for lone calls, and open for a part of a burst. Found by a tester (a model). It came with [the one budget](../charged-before-taken.md), and was in no release.
 
 **Seen.** A node with 800 MiB for 1.95 M segments got four matrices of 28 MB at once. It computed and refused all four, and then refused lone ones while it was idle.
 
@@ -10,6 +10,8 @@ Status: fixed. Found by a tester (a model). It came with [the one budget](../cha
 
 **Not chosen.** To keep a running call's memory out of the remembered peak, every call would have to charge its scratch. That memory is also real, and may be needed again by the next burst.
 
-**Cost.** A full node may hold one large answer beyond its budget, at the cost of the map's pages. Of a burst on a small node, some matrices are still computed and then refused, where 0.11.0 answered all.
+**Cost.** A full node may hold one large answer beyond its budget, at the cost of the map's pages.
+
+**Open.** The remembered peak still refuses the third large answer that is held at once, after it was computed. In the case, 2 of 16 matrices were refused so, where 0.11.0 answered all. `SmallNode.AnswersThatFitPassOnceTheBaseHasFallen` shows it, and is expected to fail.
 
 **Test.** `SmallNode.OneLargeAnswerPassesHoweverHighTheBaseIs`.

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "net/allowances.h"
+#include "support/known_bug.h"
 
 namespace kestrel::net {
 namespace {
@@ -55,6 +56,15 @@ TEST_F(SmallNode, OneLargeAnswerPassesHoweverHighTheBaseIs) {
   EXPECT_TRUE(usual.try_set(kMiB));
   first.set(0);
   EXPECT_TRUE(second.try_set(28 * kMiB));
+}
+
+TEST_F(SmallNode, AnswersThatFitPassOnceTheBaseHasFallen) {
+  memory->set_base(1000 * kMiB, {}, kPages);
+  labels.set(0);
+  memory->set_base(600 * kMiB, Instant{} + 1s, kPages);
+  ByteBudget::Share first{allowances.to_clients}, second{allowances.to_clients}, third{allowances.to_clients};
+  EXPECT_TRUE(first.try_set(28 * kMiB) && second.try_set(28 * kMiB));
+  test::expect_known_bug("four-matrices-shut-out-large-answers", third.try_set(28 * kMiB));
 }
 
 TEST_F(SmallNode, OneLargeRequestPassesAndLeavesOnlyOrdinaryOnesTheirQuarter) {
