@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "support/known_bug.h"
 #include "traffic/match/fix_ledger.h"
 #include "traffic/seeds.h"
 #include "traffic/street.h"
@@ -177,6 +178,25 @@ TEST(FixOrder, AFewEarlyStampsJamNoFreeRoad) {
     feed_cars(feed, street);
     EXPECT_LT(street.delays(100, 300).most_s, 20) << "seed " << seed;
   }
+}
+
+// The feed is so late that the wrong stamps do not lie far in the future when they come.
+TEST(FixOrder, NorDoTheyInALateFeed) {
+  const auto delay_s = [](int64_t ahead_ms) {
+    Street street{kMain};
+    street.drive_every(12, street.free_flow(), 0, 300, {.every_s = 4});
+    const Feed feed = [=](Street& to, std::vector<Fix> fixes) {
+      for (size_t at = 0; at < fixes.size(); ++at) {
+        const double at_s = second_of(fixes[at]) + 45;
+        if (at % 10 == 4) fixes[at].unix_ms += ahead_ms;
+        to.upload(fixes[at], at_s);
+      }
+    };
+    feed_cars(feed, street);
+    return street.delays(150, 345).most_s;
+  };
+  EXPECT_LT(delay_s(0), 20);
+  test::expect_known_bug("early-stamps-jam-free-road-in-late-feed", delay_s(50'000) < 20);
 }
 
 TEST(FixOrder, AQueueCostsAsMuchThoughItsFixesOvertakeEachOther) {
