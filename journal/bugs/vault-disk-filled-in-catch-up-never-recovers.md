@@ -13,3 +13,5 @@ Status: fixed in 0.11.1. Found by a tester (a model), with real processes.
 **Tests.** `StoreStory.PeersBatchesFillNoDiskAndItsNodeServesAgainOnceASnapshotHasThem` and `full_volume_test.py`.
 
 **Cost.** A node with under 384 MiB free lags behind, where it used to go on until it failed. A node that 0.11.0 has already left with no free byte has no spare file, and still needs some room or an empty folder.
+
+That limit [stalled majorities](low-disk-stalls-majority.md), and is now 192 MiB.

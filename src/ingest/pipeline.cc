@@ -45,7 +45,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       origin_(store_),
       relay_(loop, bulletin_, origin_),
       fitter_(loop, store_, maps, workers),
-      witnesses_(options.self_url),
+      witnesses_(options.self_url, options.machine),
       switcher_(loop, router, voter_of(options), views, switcher_hooks(), options.votes),
       publisher_(
           loop, store_, bulletin_, calendar_, views, leadership, maps,

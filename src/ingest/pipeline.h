@@ -34,6 +34,8 @@ struct PipelineOptions {
   // Borrowed. With none, a restart loses the node's vote.
   snapshot::VoteDisk* votes = nullptr;
   size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
+  // As in --machine.
+  std::string machine;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.

@@ -25,9 +25,14 @@ bool goes_on_from(const Voter& now, const Voter& then) {
 
 }  // namespace
 
-QueryWitnesses::QueryWitnesses(const std::string& self_url) : host_(host_of(self_url)) {}
+QueryWitnesses::QueryWitnesses(const std::string& self_url, std::string machine)
+    : host_(host_of(self_url)), machine_(std::move(machine)) {}
 
-bool QueryWitnesses::is_elsewhere(const Voter& voter) const { return host_of(voter.url()) != host_; }
+bool QueryWitnesses::is_elsewhere(const Voter& voter) const {
+  const auto note = notes_.find(voter.name());
+  const bool shares_machine = !machine_.empty() && note != notes_.end() && note->second.staging().machine() == machine_;
+  return !shares_machine && host_of(voter.url()) != host_;
+}
 
 std::optional<SnapshotId> QueryWitnesses::hear(const Note& note, const store::ManifestPtr& newest, uint64_t cluster) {
   if (newest && std::exchange(manifest_, newest) != newest) {

@@ -14,7 +14,7 @@ namespace kestrel::ingest {
 // Keeps the last note of each query node, and says whether enough of those remember the past.
 class QueryWitnesses {
  public:
-  explicit QueryWitnesses(const std::string& self_url);
+  QueryWitnesses(const std::string& self_url, std::string machine);
 
   // Empty until most voting query nodes of the `newest` manifest have been heard, each from the process or the folder
   // that it had as a voter. If there are no voters, as after all were stopped, one node that remembers the cluster is
@@ -26,9 +26,11 @@ class QueryWitnesses {
 
  private:
   std::optional<SnapshotId> count(uint64_t cluster) const;
+  // Whether neither its address nor its notes show it to be on this machine.
   bool is_elsewhere(const snapshot::pb::Voter& voter) const;
 
   const std::string host_;
+  const std::string machine_;
   store::ManifestPtr manifest_;
   // Those of that manifest.
   snapshot::pb::VoterGroup voters_;

@@ -59,7 +59,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       lease_thread_("lease", options.credentials),
       lease_(
           lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); },
-          options.witnessed, options.witnessed_orders, options.votes),
+          options.witnessed, options.witnessed_orders, options.votes, directory.self().machine()),
       stager_(
           maps, feed_, shelf_, static_cast<int>(server_loops.size()), budget_,
           [this, &directory] {

@@ -76,8 +76,8 @@ class Replica::Host final : public Node::Listener {
     scope_.post([this, listener = std::move(listener)] { listeners_.push_back(listener); });
   }
 
-  void forget_left_behind(SnapshotId id, SnapshotId back_in) {
-    scope_.post([=, this] { node_->forget_left_behind(id, back_in); });
+  void settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept) {
+    scope_.post([=, this] { node_->settle_left_behind(id, back_in, is_kept); });
   }
 
   void keep(std::set<SnapshotId> in_use) {
@@ -270,7 +270,9 @@ ManifestPtr Replica::newest_committed() const { return host_->newest_committed()
 void Replica::on_committed(std::function<void(const ManifestPtr&)> listener) {
   host_->on_committed(std::move(listener));
 }
-void Replica::forget_left_behind(SnapshotId id, SnapshotId back_in) { host_->forget_left_behind(id, back_in); }
+void Replica::settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept) {
+  host_->settle_left_behind(id, back_in, is_kept);
+}
 void Replica::keep(std::set<SnapshotId> in_use) { host_->keep(std::move(in_use)); }
 void Replica::spread_progress(Callback<void()> done) { host_->spread_progress(std::move(done)); }
 void Replica::hear_of(const Named& named) { host_->hear_of(named); }

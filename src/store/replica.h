@@ -85,7 +85,7 @@ struct ReplicaStatus {
   std::optional<std::set<MemberId>> open_logs;
   // Those two hold only so long, as the others may add a member without this node.
   Instant open_logs_until = Instant::min();
-  // A manifest that the later ones may not have built on. Its blobs are kept until forget_left_behind().
+  // A manifest that the later ones may not have built on. Its blobs are kept until settle_left_behind() gives it up.
   ManifestPtr left_behind;
   std::string fork_warning;
   // The committed snapshot for whose loss the store is stopped (replica/missing_snapshots.h), or 0.
@@ -135,7 +135,8 @@ class Replica {
   void on_committed(std::function<void(const ManifestPtr&)> listener);
 
   // Call it once the snapshot `back_in` has all of that manifest's orders.
-  void forget_left_behind(SnapshotId id, SnapshotId back_in);
+  // If the manifest `is_kept`, the store goes on all the same, and the status gives it again after any others.
+  void settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept);
 
   // From now on these snapshots are kept, however old, in place of those of the last call.
   void keep(std::set<SnapshotId> in_use);

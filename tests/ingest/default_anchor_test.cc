@@ -126,6 +126,51 @@ TEST_P(DefaultAnchor, MissesWhatWasConfirmedWhileTheQueryNodesWereDown) {
   EXPECT_THAT(closures(), ElementsAre("bridge"));
 }
 
+// The third node says hello, which lets the other two take their epochs, and is lost before they have caught up.
+TEST_P(DefaultAnchor, ARestartVouchesForNoDiskThatHasOnlyBegunToJoin) {
+  cut_all_power();
+  cluster.disks[GetParam() % 3].set_sync_time(400ms, 400ms);
+  for (Machine* node : cluster.ingest) node->start();
+  const auto is_joining = [&] { return SimulatedCluster::store_status(restored)->state == "catching up"; };
+  ASSERT_TRUE(world.run_until(is_joining, 20s));
+  returning.cut_power();
+  world.run_for(10s);
+  ASSERT_FALSE(counts(restored) || counts(lagging));
+  for (Machine* node : {&restored, &lagging}) node->kill();
+  start({&restored, &lagging});
+  world.run_for(20s);
+  EXPECT_FALSE(counts(restored) || counts(lagging));
+  start({&returning});
+  world.run_for(20s);
+  EXPECT_TRUE(counts(restored));
+}
+
+TEST_P(DefaultAnchor, AStoreThatWaitsForDataThatIsGoneCanBeSalvaged) {
+  begin_lost_side();
+  ASSERT_TRUE(close(returning, "bridge"));
+  cut_witnesses();
+  restore_volume();
+  start({witnesses_[0], witnesses_[1], witnesses_[2]});
+  ASSERT_FALSE(counts(restored) || counts(lagging));
+  ASSERT_TRUE(cluster.call(restored, store::wire::kSalvage, {}));
+  world.run_for(30s);
+  EXPECT_TRUE(close(restored, "tunnel", 7));
+}
+
+TEST_P(DefaultAnchor, WaitsThoughQueryNodesThatBecameVotersInItsAbsenceAreUp) {
+  lagging.cut_power();
+  for (Machine* old : witnesses_) {
+    cluster.add_voting_query_node(/*keeps_folder=*/true);
+    world.run_for(10s);
+    old->cut_power();
+    world.run_for(30s);
+  }
+  ASSERT_TRUE(close(restored, "bridge"));
+  returning.kill();
+  start({&lagging});
+  test::expect_known_bug("new-query-nodes-cannot-vouch", counts(lagging));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DefaultAnchor, testing::ValuesIn(simulation::seeds(2)));
 
 TEST(DefaultAnchorOfTheOnlyNode, AfterAPowerCutItWaitsForTheQueryNode) {
@@ -157,16 +202,19 @@ TEST(QueryWitnesses, OneOnTheSameHostCountsOnlyAsFarAsOneElsewhereHasSeen) {
     voter.set_life(group.voters_size());
   }
   const auto newest = std::make_shared<const store::Manifest>(snapshot::to_stored(manifest));
-  QueryWitnesses witnesses{"http://a:8471"};
-  const auto hear = [&](int voter, SnapshotId seen) {
-    snapshot::pb::Note note;
-    *note.mutable_sender() = group.voters(voter);
-    note.set_target(seen);
-    return witnesses.hear(note, newest, kCluster);
-  };
-  EXPECT_EQ(hear(0, 100), std::nullopt);
-  EXPECT_EQ(hear(1, 40), 40);
-  EXPECT_EQ(hear(2, 40), UINT64_MAX);
+  // It has the query node's address, or, as in a container, only its machine.
+  for (QueryWitnesses witnesses : {QueryWitnesses{"http://a:8471", "other"}, {"http://pod:8471", "machine-0"}}) {
+    const auto hear = [&](int voter, SnapshotId seen) {
+      snapshot::pb::Note note;
+      *note.mutable_sender() = group.voters(voter);
+      note.mutable_staging()->set_machine("machine-" + std::to_string(voter));
+      note.set_target(seen);
+      return witnesses.hear(note, newest, kCluster);
+    };
+    EXPECT_EQ(hear(0, 100), std::nullopt);
+    EXPECT_EQ(hear(1, 40), 40);
+    EXPECT_EQ(hear(2, 40), UINT64_MAX);
+  }
 }
 
 }  // namespace

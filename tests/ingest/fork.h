@@ -15,8 +15,8 @@ class Fork {
  public:
   using Machine = simulation::Machine;
 
-  explicit Fork(uint64_t seed)
-      : cluster(seed),
+  explicit Fork(uint64_t seed, FeatureLevel level = kOwnFeatureLevel)
+      : cluster(seed, 3, timers::kSnapshotPeriod, {}, level),
         returning(*cluster.ingest[seed % 3]),
         restored(*cluster.ingest[(seed + 1) % 3]),
         lagging(*cluster.ingest[(seed + 2) % 3]),

@@ -3,6 +3,7 @@
 
 #include "ingest/fork.h"
 #include "ingest/imports.h"
+#include "snapshot/format.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -12,7 +13,7 @@ using testing::ElementsAre;
 // Both sides have the files 1 and 2, and only the lost side has 3 and 4.
 class LostImport : public testing::TestWithParam<uint64_t>, protected Fork {
  protected:
-  LostImport() : Fork(GetParam()) {}
+  explicit LostImport(FeatureLevel level = kOwnFeatureLevel) : Fork(GetParam(), level) {}
 
   void SetUp() override {
     for (const uint32_t mark : {1, 2}) import(mark);
@@ -92,6 +93,41 @@ TEST_P(LostImport, IsUsedButMarksTheWeekIfTheOtherSideHasAddedToItsTable) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostImport, testing::ValuesIn(simulation::seeds(2)));
+
+class LostImportInAnUpgrade : public LostImport {
+ protected:
+  LostImportInAnUpgrade() : LostImport(3) {}
+};
+
+TEST_P(LostImportInAnUpgrade, KeepsNoStoreStoppedAndComesBackAfterIt) {
+  ASSERT_TRUE(close(returning, "bridge"));
+  Machine* const witness = &cluster.add_voting_query_node(/*keeps_folder=*/true);
+  world.run_for(20s);
+  witness->cut_power();
+  // Ingest nodes that start at once would still hear from it, and stop before they have gone on.
+  for (Machine* node : {&restored, &returning}) node->cut_power();
+  world.run_for(5s);
+  begin_other_side();
+  ASSERT_THAT(imports(), ElementsAre(1, 2));
+  restart(*witness, 10s);
+  ASSERT_NE(SimulatedCluster::store_status(lagging)->missing, 0);
+  returning.start();
+  world.run_for(1min);
+  ASSERT_EQ(snapshot::level_of(cluster.newest()->manifest), 3);
+  EXPECT_TRUE(close(lagging, "tunnel", 7));
+  EXPECT_THAT(imports(), ElementsAre(1, 2));
+
+  cluster.level = kOwnFeatureLevel;
+  for (const std::vector<Machine*>& role : {cluster.ingest, cluster.traffic}) {
+    for (Machine* machine : role) restart(*machine, 5s);
+  }
+  restart(*witness, 90s);
+  EXPECT_THAT(imports(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(closures(), ElementsAre("bridge", "tunnel"));
+  EXPECT_EQ(SimulatedCluster::store_status(returning)->left_behind, nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostImportInAnUpgrade, testing::ValuesIn(simulation::seeds(2)));
 
 }  // namespace
 }  // namespace kestrel::ingest

@@ -40,6 +40,8 @@ Result<WeekTables> load_lost(const pb::SealRequest& request, const map::Library&
 
 }  // namespace
 
+bool WeekRescue::is_possible() const { return snapshot::level_of(bulletin_.newest()->manifest) >= kWeekRescueLevel; }
+
 net::Task<Result<>> WeekRescue::rescue(pb::Manifest left_behind) {
   if (std::ranges::none_of(left_behind.seals(), has_week)) co_return Result<>{};
   // A switch that was lost too has been ordered again. Only its map has all the roads of these weeks.

@@ -17,6 +17,8 @@ class WeekRescue {
              const snapshot::Bulletin& bulletin, HistoryDesk& desk)
       : maps_(maps), store_(store), workers_(workers), bulletin_(bulletin), desk_(desk), scope_(loop) {}
 
+  // False until the cluster's upgrade is finished.
+  bool is_possible() const;
   // Succeeds once the newest snapshot has all that the weeks of this manifest can give it. It is safe to repeat.
   net::Task<Result<>> rescue(snapshot::pb::Manifest left_behind);
 

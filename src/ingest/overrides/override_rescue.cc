@@ -33,17 +33,30 @@ OverrideRescue::OverrideRescue(net::Loop& loop, store::Replica& replica, store::
 }
 
 net::Task<> OverrideRescue::run() {
+  // For each manifest, this has the snapshot in which all but its weeks were back.
+  std::map<SnapshotId, SnapshotId> awaiting_upgrade;
   for (std::string hindrance;;) {
     co_await scope_.sleep(kCheckPeriod);
     const store::ManifestPtr left_behind = replica_.status()->left_behind;
     if (!left_behind || !bulletin_.newest()) continue;
+    // The store must not stay stopped until an upgrade ends, so the manifest is then kept for its weeks.
+    const bool defers_weeks = !weeks_.is_possible();
+    if (defers_weeks && awaiting_upgrade.contains(left_behind->id)) {
+      // The store may have started again, which forgets that this manifest waits behind any others.
+      replica_.settle_left_behind(left_behind->id, awaiting_upgrade.at(left_behind->id), /*is_kept=*/true);
+      continue;
+    }
     // An order that only this node's log still has seems present, and yet the next snapshot may pass over it.
     Result<> rescued;
     for (int pass = 0; pass < 2 && rescued; ++pass) {
       rescued = co_await rescue(*left_behind);
       if (rescued) rescued = co_await await_snapshot_of_all_orders();
     }
-    if (rescued) replica_.forget_left_behind(left_behind->id, bulletin_.newest()->id());
+    if (rescued) replica_.settle_left_behind(left_behind->id, bulletin_.newest()->id(), defers_weeks);
+    if (rescued && defers_weeks) {
+      awaiting_upgrade[left_behind->id] = bulletin_.newest()->id();
+      spdlog::warn("any import that the fork lost comes back only once the cluster's upgrade is finished");
+    }
     if (!rescued && std::exchange(hindrance, rescued.error().message) != hindrance)
       spdlog::warn("what was confirmed before the fork is not all back yet: {}", hindrance);
   }
@@ -81,6 +94,7 @@ net::Task<Result<>> OverrideRescue::rescue(snapshot::Confirmed kind, const pb::M
     case snapshot::Confirmed::kMaps:
       co_return co_await rescue_maps(lost.maps().order());
     case snapshot::Confirmed::kWeeks:
+      if (!weeks_.is_possible()) break;
       co_return co_await weeks_.rescue(lost);
     case snapshot::Confirmed::kDrains:
       // A drain has no version, so nothing shows which side's order is the later.

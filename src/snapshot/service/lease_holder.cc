@@ -12,7 +12,7 @@ constexpr Duration kVotersLostAfter = 2 * kLease;
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
                          std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed,
-                         WitnessedOrders orders, VoteDisk* votes)
+                         WitnessedOrders orders, VoteDisk* votes, const std::string& machine)
     : ingest_urls_(std::move(ingest_urls)),
       witnessed_(std::move(witnessed)),
       leases_(start_leases(self, true, votes, loop)),
@@ -21,6 +21,7 @@ LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& 
       voters_seen_(loop.now()),
       counted_on_(loop.now()),
       scope_(loop) {
+  staging_.set_machine(machine);
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
     call.reply(with_witnessed(leases_.reply_to(call.request(), scope_.now())));
     if (call.request().is_member()) called_[call.request().sender().url()] = scope_.now();

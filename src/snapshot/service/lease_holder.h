@@ -41,10 +41,11 @@ class LeaseHolder {
   };
 
   // `ingest_urls` is called on the loop. The rest is from the data folder, and is in its very first note. Borrows
-  // `votes`, which may be null.
+  // `votes`, which may be null. That note also names the `machine`, as ingest nodes on it may share the folder's
+  // volume.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
               std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {},
-              WitnessedOrders orders = {}, VoteDisk* votes = nullptr);
+              WitnessedOrders orders = {}, VoteDisk* votes = nullptr, const std::string& machine = {});
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {

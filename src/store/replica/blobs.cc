@@ -63,10 +63,15 @@ net::Task<Result<>> Blobs::store(BlobHash hash, Bytes bytes) {
   co_return co_await wait.outcome;
 }
 
+// Blobs may take half of the reserve, because only a new snapshot lets probes be trimmed. Where probes have taken some
+// of it, blobs may go further by as much.
+uint64_t Blobs::least_free_bytes() const {
+  return budgets_.reserve_bytes / 2 - std::min(probe_bytes_, budgets_.reserve_bytes / 8 * 3);
+}
+
 net::Task<Result<>> Blobs::write(BlobHash hash, Bytes bytes) {
   const uint64_t size = bytes->size();
-  // Blobs may take half of the reserve, because only a new snapshot lets probes be trimmed.
-  if (unsynced_bytes_ > kMaxUnsyncedBytes || disk_.free_bytes() < budgets_.reserve_bytes / 2 + size) {
+  if (unsynced_bytes_ > kMaxUnsyncedBytes || disk_.free_bytes() < least_free_bytes() + size) {
     co_return error(Code::kResourceExhausted, "an ingest node's disk is too full or too slow for a blob of {} bytes",
                     size);
   }

@@ -43,6 +43,10 @@ class Blobs {
   // Removes the blobs that are not named and have had their time.
   void trim(const std::vector<BlobHash>& named);
 
+  // A blob that would leave less than this free is refused. It depends on how much room the logs take.
+  uint64_t least_free_bytes() const;
+  void note_probe_bytes(uint64_t bytes) { probe_bytes_ = bytes; }
+
  private:
   struct Held {
     uint64_t bytes = 0;
@@ -71,6 +75,7 @@ class Blobs {
   std::map<BlobHash, Bytes::weak_type> offered_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
+  uint64_t probe_bytes_ = 0;
   std::optional<Failing> failing_;
   net::SharedFetches<BlobHash, Result<>> fetches_;
   net::SharedFetches<BlobHash, Result<>> writes_;

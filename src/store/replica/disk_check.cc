@@ -41,6 +41,7 @@ bool has_vouching_anchor(const Disk::Opened& opened, uint64_t cluster, MemberId 
     const std::optional<Progress> mark = progress_in(anchor, cluster, node);
     return mark && mark->epoch >= served_in && !anchor->has_moved && !anchor->shares_volume;
   };
+  if (footing.is_unvouched()) return false;
   return vouches(opened.anchor_in_memory) || (footing.has_anchor() && vouches(opened.anchor));
 }
 

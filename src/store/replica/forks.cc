@@ -75,14 +75,23 @@ void Forks::start(Append append) {
   scope_.spawn(write_off_floors());
 }
 
-void Forks::forget_left_behind(SnapshotId id, SnapshotId back_in) {
-  const auto kept = left_behind_.extract(id);
-  if (!kept) return;
+ManifestPtr Forks::next_to_rescue() const {
+  for (const auto& [id, manifest] : left_behind_) {
+    if (!settled_.contains(id)) return manifest;
+  }
+  return left_behind_.empty() ? nullptr : left_behind_.begin()->second;
+}
+
+void Forks::settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept) {
+  if (!left_behind_.contains(id)) return;
+  if (settled_.insert(id).second) missing_.settle(*left_behind_.at(id), read_by_[id], back_in);
+  if (is_kept) return;
+  settled_.erase(id);
+  left_behind_.erase(id);
   const std::string row = keys::make(keys::kLeftBehind, {id});
   storage_.erase(row, keys::after(row));
   // Release 0.10.0 kept one, under a key with no id.
   if (left_behind_.empty()) storage_.erase(keys::make(keys::kLeftBehind), row);
-  missing_.settle(*kept.mapped(), read_by_[id], back_in);
   read_by_.erase(id);
   const std::string stretches = keys::make(keys::kReadByLeftBehind, {id});
   storage_.erase(stretches, keys::after(stretches));

@@ -33,8 +33,10 @@ class Forks {
 
   // By id. There are several if the store forked again before the orders of the first had been given again.
   const std::map<SnapshotId, ManifestPtr>& left_behind() const { return left_behind_; }
+  // The oldest of those that are not settled, or else of all. Null if there are none.
+  ManifestPtr next_to_rescue() const;
   // Its orders are in the snapshot `back_in`. It does nothing if there is no such manifest.
-  void forget_left_behind(SnapshotId id, SnapshotId back_in);
+  void settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept);
   // For the operator. Empty unless this start has noticed a fork in the last hour.
   std::string warning() const;
 
@@ -55,6 +57,8 @@ class Forks {
   Snapshots& snapshots_;
   MissingSnapshots& missing_;
   std::map<SnapshotId, ManifestPtr> left_behind_;
+  // The store no longer waits for these of them.
+  std::set<SnapshotId> settled_;
   // This has the stretches that each of those has read. They are noted before the fork adds its own gaps.
   std::map<SnapshotId, pb::Missing> read_by_;
   // An earlier start may have put some by.

@@ -103,12 +103,13 @@ void Logs::take(pb::Page& page) {
   log.append(fresh);
 }
 
-// Entries stop short of the half of the reserve at which blobs do, because only a new snapshot lets them be trimmed. On
-// a disk that something else has filled, the logs may still hold a few, so that the node can start and take orders.
+// Entries may take much of the reserve, as the snapshot that would cover them may need this node's vote. They stop a
+// quarter of it short of where blobs then do, because only a new snapshot lets them be trimmed. On a disk that
+// something else has filled, the logs may still hold a few, so that the node can start and take orders.
 void Logs::note_free_bytes(uint64_t free_bytes) {
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - std::min(amount, limit); };
   const uint64_t few = std::min(budgets_.reserve_bytes / 32, free_bytes / 4);
-  room_ = std::max(excess(free_bytes, budgets_.reserve_bytes / 4 * 3), excess(few, bytes()));
+  room_ = std::max(excess(free_bytes, budgets_.reserve_bytes / 8 * 3), excess(few, bytes()));
 }
 
 void Logs::cover(ManifestPtr committed) {

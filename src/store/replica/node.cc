@@ -274,6 +274,7 @@ net::Task<> Node::keep_anchor_synced() {
 
 net::Task<> Node::join(uint64_t epoch) {
   storage_.resume_sequence({.cluster = roster_.cluster(), .node = roster_.self().id.value, .epoch = epoch});
+  roster_.note_vouched_for(is_vouched_for_);
   // A lone node has nobody to catch up from.
   const bool is_lone = roster_.membership().all_voters() == Members{roster_.self()};
   const bool is_lone_copy = is_lone && roster_.copied();
@@ -295,6 +296,7 @@ net::Task<> Node::join(uint64_t epoch) {
   scope_.spawn(keep_anchor_synced());
   co_await catch_up(std::move(doing), Recovery::kPatience, /*is_first=*/true);
   is_vouched_for_ = true;
+  roster_.note_vouched_for(true);
   if (roster_.copied() && !recovery_.has_met_sound_disk()) roster_.note_restore(catalog_.newest_id());
   roster_.trust();
   co_await storage_.synced();

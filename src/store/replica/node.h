@@ -89,7 +89,7 @@ class Node {
   net::Task<Result<pb::Nothing>> on_salvage(pb::Nothing&);
   net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
-  void forget_left_behind(SnapshotId id, SnapshotId back_in);
+  void settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept);
 
   // The part that has a given handler.
   template <typename Part>

@@ -66,14 +66,18 @@ void Node::write_off_lost_batches() {
   roster_.note_missing(news);
 }
 
-void Node::forget_left_behind(SnapshotId id, SnapshotId back_in) { forks_.forget_left_behind(id, back_in); }
+void Node::settle_left_behind(SnapshotId id, SnapshotId back_in, bool is_kept) {
+  forks_.settle_left_behind(id, back_in, is_kept);
+}
 
 net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {
   std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
   if (const Result<> running = check_reached(Phase::kSurveying); !running) co_return error_of(running);
-  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies) ||
+  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, is_vouched_for_, replies) ||
       !find_working_rivals(roster_, replies).empty()) {
-    co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
+    co_return error(Code::kFailedPrecondition,
+                    "a majority of ingest nodes is up, so there is nothing to salvage; if `kestrel status` shows one "
+                    "of them waiting, salvage that one, or do as it says");
   }
   // The logs of another store do not go on from this one's.
   std::erase_if(replies, [this](const auto& reply) { return reply && roster_.is_of_rival(reply->roster()); });

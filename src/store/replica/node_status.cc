@@ -80,6 +80,7 @@ void Node::report_status() {
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
   logs_.note_free_bytes(free_bytes_ - std::min(free_bytes_, storage_.unwritten_bytes()));
+  blobs_.note_probe_bytes(logs_.bytes());
   const bool was_whole = !status_ || status_->missing == 0;
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
       .counts = check_is_fit().has_value(),
@@ -111,7 +112,7 @@ void Node::report_status() {
       .log_ends = logs_.synced_ends(),
       .open_logs = phase_ == Phase::kCounting ? roster_.open_logs() : std::nullopt,
       .open_logs_until = std::min(scope_.now(), peers_.quorum_heard()) + 3 * kStatusPeriod,
-      .left_behind = forks_.left_behind().empty() ? nullptr : forks_.left_behind().begin()->second,
+      .left_behind = forks_.next_to_rescue(),
       .fork_warning = forks_.warning(),
       .missing = phase_ == Phase::kCounting ? missing_.id() : 0,
       .has_rival = roster_.eras().has_rival(),
@@ -161,8 +162,8 @@ std::string Node::unvouched_state() const {
       "{}. If they cannot come, start it once with --trust-disk, which may lose confirmed data if its volume was "
       "restored",
       lacks_named_ ? "waiting for the other ingest nodes, as query nodes have seen later data than its disk holds"
-                   : "waiting for the other ingest nodes or most voting query nodes, as nothing else shows that its "
-                     "disk is current");
+                   : "waiting for the other ingest nodes or most voting query nodes of its last snapshot, as nothing "
+                     "else shows that its disk is current");
 }
 
 std::string Node::anchor_warning() const {

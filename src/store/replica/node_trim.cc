@@ -64,7 +64,7 @@ void Node::trim() {
   const uint64_t wanted = options_.room_wanted();
   const bool can_make_room = free_bytes_ < wanted && wanted <= free_bytes_ + blobs_.bytes();
   // History cannot be made again, so it is not given up where even all of it would leave no room for a new blob.
-  const bool would_help = free_bytes_ + blobs_.bytes() >= options_.budgets.reserve_bytes / 2;
+  const bool would_help = free_bytes_ + blobs_.bytes() >= blobs_.least_free_bytes();
   // By then a node that starts has heard which snapshots are in use.
   if (scope_.now() >= made_ + kTrimPeriod) {
     catalog_.trim([this](BlobHash blob) { return blobs_.size_of(blob); },

@@ -67,6 +67,12 @@ net::Task<> Roster::load(const Disk::Opened& opened) {
   }
 }
 
+void Roster::note_vouched_for(bool is_vouched_for) {
+  if (footing_.is_unvouched() != is_vouched_for) return;
+  footing_.set_is_unvouched(!is_vouched_for);
+  save();
+}
+
 void Roster::create(const pb::Roster& roster) {
   adopt(roster);
   copied_ = false;

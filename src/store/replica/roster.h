@@ -72,6 +72,8 @@ class Roster {
   bool has_vouching_anchor() const {
     return store::has_vouching_anchor(opened_, cluster_, self_.id, cutoff(self_.id).epoch, footing_);
   }
+  // While nothing has vouched for the disk, the marks that it leaves in its anchors must not do so at a later start.
+  void note_vouched_for(bool is_vouched_for);
   // A named anchor that has synced a mark will be missed if it is gone. One that has failed to vouches for nothing.
   void note_anchor_synced(bool has_synced);
 

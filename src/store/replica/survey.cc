@@ -87,12 +87,12 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
   return 2 * accounted_for > urls.size() || urls.empty();
 }
 
-bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
+bool is_majority_up(const Roster& own, bool is_vouched_for, const std::vector<Result<pb::HelloReply>>& replies) {
   for (auto& [cluster, camp] : camps_in(replies, own)) {
     Membership membership = Membership::from(camp.newest->membership());
     if (cluster == own.cluster()) {
       if (own.membership().version > membership.version) membership = own.membership();
-      if (own.trusted()) camp.trusted.insert(own.self().id);
+      if (own.trusted() && is_vouched_for) camp.trusted.insert(own.self().id);
     } else if (!membership.lists(own.self().id)) {
       continue;
     }

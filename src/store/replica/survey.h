@@ -28,8 +28,9 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
 bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& seeds,
                              const std::map<std::string, pb::Roster>& answers, bool is_cautious);
 
-// Whether a cluster that this node is in, or that lists it, can work without an operator.
-bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
+// Whether a cluster that this node is in, or that lists it, can work without an operator. This node is no help until
+// something has vouched for its disk.
+bool is_majority_up(const Roster& own, bool is_vouched_for, const std::vector<Result<pb::HelloReply>>& replies);
 
 // The present eras of the other stores of this cluster that still confirm data.
 std::set<uint64_t> find_working_rivals(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);

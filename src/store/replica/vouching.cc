@@ -19,7 +19,9 @@ bool hold_all_named(const std::set<Named>& all, const Roster& roster, const Logs
   for (const Result<pb::HelloReply>& reply : replies) {
     if (!reply || !reply->roster().trusted() || reply->roster().cluster() != roster.cluster()) continue;
     if (roster.is_of_rival(reply->roster())) continue;
-    newest = std::max(newest, reply->newest_snapshot());
+    // Releases up to 0.11.0 do not say which is their newest. If such a peer lacks one that is named, the store stops.
+    const bool is_unsaid = reply->has_covered() && reply->newest_snapshot() == 0;
+    newest = is_unsaid ? UINT64_MAX : std::max(newest, reply->newest_snapshot());
     held.extend(Coverage{reply->ends()});
     eras.merge(reply->roster().eras());
   }

@@ -1,6 +1,8 @@
 // The stories that the protocol was designed against, each told once.
 #include "simulation/store/story.h"
 #include "store/admin.h"
+#include "store/replica/vouching.h"
+#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -443,6 +445,46 @@ TEST_F(StoreStory, PeersBatchesFillNoDiskAndItsNodeServesAgainOnceASnapshotHasTh
       EXPECT_THAT(cluster_->history().violations(), testing::IsEmpty());
     }
   }
+}
+
+// No snapshot can cover the probes before A has copied them. With 55 batches, A is below half of its reserve by then.
+TEST_F(StoreStory, ANodeThatTheMajorityNeedsCatchesUpWithinItsReserve) {
+  for (const int batches : {10, 55, 100}) {
+    begin(3, 0, {.reserve_bytes = 1'000'000});
+    cluster_->node(kA).disk.set_capacity(720'000);
+    cluster_->node(kA).disk.count_table();
+    machine(kA).kill();
+    for (int batch = 0; batch < batches; ++batch) append(kC, kNorth, 5'000);
+    for (const size_t node : {kB, kC}) machine(node).cut_power();
+    for (const size_t node : {kA, kC}) machine(node).start();
+    wait(10s);
+    if (batches == 100) {
+      test::expect_known_bug("low-disk-stalls-majority", counts(kA));
+      continue;
+    }
+    ASSERT_TRUE(counts(kA));
+    append(kC);
+    EXPECT_TRUE(commit(seal(1)));
+    EXPECT_THAT(cluster_->history().violations(), testing::IsEmpty());
+  }
+}
+
+TEST_F(StoreStory, APeerOfAnEarlierReleaseIsNotTakenToHoldNoSnapshot) {
+  FaultyDisk disk{cluster_->world()};
+  net::Scope scope{cluster_->operator_machine()};
+  const store::Budgets budgets;
+  store::Storage storage{scope, disk, [](const Error&) {}};
+  const store::Roster roster{storage, "http://starting:1"};
+  const store::Logs logs{scope, storage, roster, budgets};
+  const store::Catalog catalog{scope, storage, budgets};
+  store::pb::HelloReply peer;
+  peer.mutable_roster()->set_trusted(true);
+  const auto holds = [&] { return store::hold_all_named({{.snapshot = 9}}, roster, logs, catalog, {peer}); };
+  EXPECT_FALSE(holds());
+  peer.mutable_covered();
+  EXPECT_TRUE(holds());
+  peer.set_newest_snapshot(8);
+  EXPECT_FALSE(holds());
 }
 
 TEST_F(StoreStory, ADeadNodeIsReplacedWithNoBatchRefused) {
