@@ -18,7 +18,7 @@ All were weighed by reading. Only the chosen ones were built.
 | After a reboot | `--cautious-restart` for all. Two of three could then not go on after a power cut | That, until most voting query nodes vouch |
 | What the query nodes' claims are compared with | The node's own disk. A sound node that was merely down would then never start beside one peer | What the node and the sound peers that answer hold together |
 | When they are compared | After voting, by the stop that already exists. That leaves a fork to mend | In the survey, before the node writes anything |
-| Which query nodes count | Any that is heard. A new one has seen nothing, and so would vouch for anything | The voters of the newest manifest on the disk, if they have their folder or their process |
+| Which query nodes count | Any that is heard. A new one has seen nothing, and so would vouch for anything | The voters of the newest manifest on the disk or of a sound peer, if they have their folder or their process |
 | A query node on the same host | The manual puts all three roles on each of three hosts, in one volume. If it counts, the restored host and the one that was down are a majority. If it does not, two hosts never go on | It counts only if one elsewhere has seen one of the disk's last three snapshots |
 | The waiver | A command, which needs a new call and ends with the process | The flag `--trust-disk`, of which `status` warns while it is set |
 

@@ -1,13 +1,13 @@
-# Query nodes that became voters in a node's absence cannot vouch for it
+# Query nodes that became voters in a node's absence could not vouch for it
 
-Status: open. Found by a tester (a model), with real processes, before the release.
+Status: fixed in 0.11.1. Found by a tester (a model), with real processes, before the release.
 
 **Seen.** While an ingest node's machine was down, the query nodes were replaced. Another ingest node crashed, and the first one booted. It waited, so the store had no majority until `--trust-disk` was given.
 
-**Cause.** `QueryWitnesses` takes the voters from the newest manifest on the node's own disk, and a node that waits learns no later one.
+**Cause.** `QueryWitnesses` took the voters from the newest manifest on the node's own disk, and a node that waited learnt no later one.
 
-**What a fix needs.** The node must fetch a sound peer's newest manifest before it joins. Counting any query node that remembers the cluster would be unsound, as a minority may have missed a change. No fix has been tried. The manual and `status` now say which voters count.
+**Fix.** A node that waits asks each sound peer for its newest published manifest, and counts the voters of the latest that it knows. It stores nothing of that manifest. Counting any query node that remembers the cluster would be unsound, as a minority may have missed a change.
 
-**What prevents it.** An `--anchor` on another disk.
+**Tests.** `DefaultAnchor.QueryNodesThatBecameVotersInItsAbsenceVouchForIt` and `DefaultAnchor.NewVotersVouchForBothNodesAfterAPowerCut`.
 
-**Test.** `DefaultAnchor.WaitsThoughQueryNodesThatBecameVotersInItsAbsenceAreUp` is the expected failure.
+**Cost.** One call to each peer every 2 s while the node waits. Earlier releases serve that call too.

@@ -119,7 +119,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
 void Pipeline::hear_witness(const snapshot::pb::Note& note, uint64_t cluster) {
   const auto status = replica_.status();
   if (status->counts || cluster == 0) return;
-  if (const auto seen = witnesses_.hear(note, status->newest_on_disk, cluster)) replica_.note_witnesses(*seen);
+  if (const auto seen = witnesses_.hear(note, status->naming_witnesses, cluster)) replica_.note_witnesses(*seen);
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {

@@ -70,6 +70,8 @@ struct ReplicaStatus {
   std::map<MapKey, ManifestPtr> maps;
   // Only a hint: it is there before a majority has answered, so it may be old, uncommitted or another cluster's.
   ManifestPtr newest_on_disk;
+  // That, or a later one from a peer while nothing has vouched for the disk. Its voting query nodes can do so.
+  ManifestPtr naming_witnesses;
   // The store had a snapshot when this node began to count, so the node need not wait for a leader's first.
   bool joined_with_snapshot = false;
   // Set while lack of room keeps the snapshots' history shorter than its budgeted time.

@@ -157,7 +157,7 @@ TEST_P(DefaultAnchor, AStoreThatWaitsForDataThatIsGoneCanBeSalvaged) {
   EXPECT_TRUE(close(restored, "tunnel", 7));
 }
 
-TEST_P(DefaultAnchor, WaitsThoughQueryNodesThatBecameVotersInItsAbsenceAreUp) {
+TEST_P(DefaultAnchor, QueryNodesThatBecameVotersInItsAbsenceVouchForIt) {
   lagging.cut_power();
   for (Machine* old : witnesses_) {
     cluster.add_voting_query_node(/*keeps_folder=*/true);
@@ -168,7 +168,24 @@ TEST_P(DefaultAnchor, WaitsThoughQueryNodesThatBecameVotersInItsAbsenceAreUp) {
   ASSERT_TRUE(close(restored, "bridge"));
   returning.kill();
   start({&lagging});
-  test::expect_known_bug("new-query-nodes-cannot-vouch", counts(lagging));
+  EXPECT_TRUE(close(lagging, "tunnel", 7));
+  world.run_for(20s);
+  EXPECT_THAT(closures(), ElementsAre("bridge", "tunnel"));
+}
+
+// Its peer has lost power too, and gives out no manifest before something has vouched for its own disk.
+TEST_P(DefaultAnchor, NewVotersVouchForBothNodesAfterAPowerCut) {
+  lagging.cut_power();
+  for (Machine* old : witnesses_) {
+    cluster.add_voting_query_node(/*keeps_folder=*/true);
+    world.run_for(10s);
+    old->cut_power();
+    world.run_for(30s);
+  }
+  ASSERT_TRUE(close(restored, "bridge"));
+  for (Machine* node : {&restored, &returning}) node->cut_power();
+  start({&restored, &lagging});
+  EXPECT_TRUE(close(lagging, "tunnel", 7));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DefaultAnchor, testing::ValuesIn(simulation::seeds(2)));

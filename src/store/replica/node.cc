@@ -15,6 +15,7 @@ constexpr Duration kDiskRetryPause = 1s;
 // A power cut can leave the anchor behind by this much, so a volume's snapshot from that time is not noticed.
 constexpr Duration kAnchorSyncPeriod = 200ms;
 constexpr Duration kRivalSearchPeriod = 1s;
+constexpr Duration kManifestCallPeriod = 2s;
 
 Node::Start start_after(const Error& failure) {
   if (failure.code != Code::kDataLoss)
@@ -219,6 +220,24 @@ void Node::heed_witnesses(const std::vector<Result<pb::HelloReply>>& replies) {
   lacks_named_ = !hold_all_named(listener_.all_named(), roster_, logs_, catalog_, replies);
   is_vouched_for_ = seen && !lacks_named_ && is_recent(*seen, catalog_);
   if (is_vouched_for_) spdlog::info("store: most voting query nodes have seen nothing that the ingest nodes lack");
+  if (is_vouched_for_ || scope_.now() < next_manifest_call_) return;
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (!is_sound_peer(reply, roster_)) continue;
+    next_manifest_call_ = scope_.now() + kManifestCallPeriod;
+    scope_.spawn(learn_witnesses_from(reply->roster().url()));
+  }
+}
+
+net::Task<> Node::learn_witnesses_from(std::string url) {
+  const pb::ManifestName newest;
+  const Result<pb::Manifest> theirs = co_await scope_.call(url, wire::kCommitted, newest, kManifestCallPeriod);
+  if (theirs && (!newest_of_peers_ || theirs->id() > newest_of_peers_->id))
+    newest_of_peers_ = std::make_shared<const Manifest>(Manifest::from(*theirs));
+}
+
+ManifestPtr Node::naming_witnesses() const {
+  const bool is_later = newest_of_peers_ && newest_of_peers_->id > catalog_.newest_id();
+  return is_later ? newest_of_peers_ : catalog_.newest(pb::STAGE_ACCEPTED);
 }
 
 // A lone disk that once had the node's peers as members passes the survey, whatever has become of them since. The

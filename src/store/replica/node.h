@@ -112,6 +112,9 @@ class Node {
   bool is_cautious() const { return options_.restarts_cautiously || (!is_vouched_for_ && roster_.trusted()); }
   // Lets the query nodes vouch for the disk, given what the peers hold.
   void heed_witnesses(const std::vector<Result<pb::HelloReply>>& replies);
+  // The voting query nodes may have been replaced while this node was down.
+  net::Task<> learn_witnesses_from(std::string url);
+  ManifestPtr naming_witnesses() const;
   // Gives their replies, if they and this node allow it.
   net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   // Makes the receipts of all that a stopped store lacks fail for good.
@@ -164,6 +167,9 @@ class Node {
   bool is_vouched_for_ = false;
   // Other nodes have named data that neither this node nor the peers that answer hold.
   bool lacks_named_ = false;
+  // The newest manifest that sound peers have given while this node waited, and when it may ask them again.
+  ManifestPtr newest_of_peers_;
+  Instant next_manifest_call_ = Instant::min();
   // This says why the anchor's last sync failed, if it did.
   std::string anchor_failure_;
   bool joined_with_snapshot_ = false;

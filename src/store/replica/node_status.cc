@@ -105,6 +105,7 @@ void Node::report_status() {
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),
       .newest_on_disk = catalog_.newest(pb::STAGE_ACCEPTED),
+      .naming_witnesses = naming_witnesses(),
       .joined_with_snapshot = joined_with_snapshot_,
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
@@ -162,8 +163,8 @@ std::string Node::unvouched_state() const {
       "{}. If they cannot come, start it once with --trust-disk, which may lose confirmed data if its volume was "
       "restored",
       lacks_named_ ? "waiting for the other ingest nodes, as query nodes have seen later data than its disk holds"
-                   : "waiting for the other ingest nodes or most voting query nodes of its last snapshot, as nothing "
-                     "else shows that its disk is current");
+                   : "waiting for the other ingest nodes or most voting query nodes of the last snapshot that it "
+                     "knows, as nothing else shows that its disk is current");
 }
 
 std::string Node::anchor_warning() const {

@@ -10,6 +10,11 @@ constexpr int kMostUnseenSnapshots = 2;
 
 }  // namespace
 
+bool is_sound_peer(const Result<pb::HelloReply>& reply, const Roster& roster) {
+  return reply && reply->roster().trusted() && reply->roster().cluster() == roster.cluster() &&
+         !roster.is_of_rival(reply->roster());
+}
+
 bool hold_all_named(const std::set<Named>& all, const Roster& roster, const Logs& logs, const Catalog& catalog,
                     const std::vector<Result<pb::HelloReply>>& replies) {
   SnapshotId newest = catalog.newest_id();
@@ -17,8 +22,7 @@ bool hold_all_named(const std::set<Named>& all, const Roster& roster, const Logs
   held.extend(logs.covered());
   Eras eras = roster.eras();
   for (const Result<pb::HelloReply>& reply : replies) {
-    if (!reply || !reply->roster().trusted() || reply->roster().cluster() != roster.cluster()) continue;
-    if (roster.is_of_rival(reply->roster())) continue;
+    if (!is_sound_peer(reply, roster)) continue;
     // Releases up to 0.11.0 do not say which is their newest. If such a peer lacks one that is named, the store stops.
     const bool is_unsaid = reply->has_covered() && reply->newest_snapshot() == 0;
     newest = is_unsaid ? UINT64_MAX : std::max(newest, reply->newest_snapshot());

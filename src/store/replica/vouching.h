@@ -17,6 +17,9 @@
 
 namespace kestrel::store {
 
+// Whether a node of this store has answered, and nothing is known against its disk.
+bool is_sound_peer(const Result<pb::HelloReply>& reply, const Roster& roster);
+
 // Whether this node and the sound peers among `replies` together hold all that has been named and not given up.
 bool hold_all_named(const std::set<Named>& all, const Roster& roster, const Logs& logs, const Catalog& catalog,
                     const std::vector<Result<pb::HelloReply>>& replies);
