@@ -103,7 +103,7 @@ groups:
 
       - alert: KestrelBatchesFailing
         expr: |
-          sum by (method) (rate(kestrel_calls_total{method=~"Kestrel/(Matrix|PushProbes)|/table/.*", status=~"409|5.."}[2m]))
+          sum by (method) (rate(kestrel_calls_total{method=~"Kestrel/(Matrix|PushProbes)|/table/.*", status=~"5.."}[2m]))
             / sum by (method) (rate(kestrel_calls_total[2m])) > 0.01
         for: 2m
         labels: {severity: page, promise: whole}

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model).
 
 **Test.** `TextTable.TakesADashButNoForeignDigitOrWordForAMissingNumber`.
 
-**Cost and wrong turns.** A probe whose speed is a word for unknown in another script is now refused with its line, as one with an unknown English word was.
+**Cost and wrong turns.** At first it also [refused probes](foreign-blank-loses-probe.md) with such a cell.

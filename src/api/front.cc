@@ -394,6 +394,7 @@ void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::M
 
 void Front::count(const net::Exchange& exchange, const v1::BatchRequest& batch,
                   const Result<v1::BatchResponse>& answer) {
+  if (!answer && answer.error().code == Code::kAborted) return;  // It comes again, in a balancer's long try.
   net::CallCounter& counter = per_loop_.at(&exchange.loop()).batched_calls;
   const Duration took = exchange.loop().now() - exchange.arrived();
   const int of_batch = answer ? 200 : status_of(answer.error().code);

@@ -38,6 +38,13 @@ Result<std::string> utf8_cell(const TextTable& table, Field field) {
   return std::string{*cell};
 }
 
+// A cell with no Latin letter or digit, such as a word for "unknown" in another script, loses only itself.
+std::optional<double> optional_in(const TextTable& table, Field field) {
+  const Result<std::optional<double>> number = table.optional_number(field);
+  if (!number && simplified(value_or_fail(table.text(field))).empty()) return std::nullopt;
+  return value_or_fail(number);
+}
+
 // Throws a Failure, as each of eight cells may be bad.
 v1::Probe probe_in_row(const TextTable& table) {
   v1::Probe probe;
@@ -49,9 +56,9 @@ v1::Probe probe_in_row(const TextTable& table) {
   probe.set_unix_ms(*unix_ms);
   probe.set_lon(value_or_fail(table.number(kLon)));
   probe.set_lat(value_or_fail(table.number(kLat)));
-  if (const auto heading = value_or_fail(table.optional_number(kHeading))) probe.set_heading(*heading);
-  if (const auto speed = value_or_fail(table.optional_number(kSpeed))) probe.set_speed(*speed);
-  if (const auto accuracy = value_or_fail(table.optional_number(kAccuracy))) probe.set_accuracy(*accuracy);
+  if (const auto heading = optional_in(table, kHeading)) probe.set_heading(*heading);
+  if (const auto speed = optional_in(table, kSpeed)) probe.set_speed(*speed);
+  if (const auto accuracy = optional_in(table, kAccuracy)) probe.set_accuracy(*accuracy);
   probe.set_vehicle(value_or_fail(utf8_cell(table, kVehicle)));
   if (const auto sequence = table.names(kSequence) ? sequence_in(value_or_fail(table.text(kSequence))) : std::nullopt)
     probe.set_sequence(*sequence);

@@ -97,6 +97,13 @@ class CallSizes(ClusterTest):
             # On a busy machine the short try may be over before the node has read it.
             wait_for("a refused short try", lambda: ask() or refusals() > before)
 
+    def test_a_refused_short_try_counts_as_no_failure(self):
+        trip = Query("Route", pb.RouteRequest(points=[self.here] * 2))
+        self.assertTrue(self.is_large_for_the_node("Batch", batch_of([trip] * 100)))
+        counts = re.findall(r'calls_total{method="Kestrel/Route",status="409"} (\d+)', get(self.url + "/metrics")[1])
+        self.assertLess(sum(map(int, counts)), 100)
+        self.assertNotIn("409", (Path(__file__).parents[2] / "deploy/prometheus/alerts.yml").read_text())
+
     def test_a_call_that_python_cannot_send_gets_its_error_in_its_place(self):
         here = Point(**self.here)
         with Client(self.url, timeout=PATIENCE_S) as client:

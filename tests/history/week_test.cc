@@ -369,6 +369,8 @@ TEST_P(WeekTest, AVendorsWeekGoesByItsHeaderAndLosesNoRowBeforeItsFirstSoundOne)
   EXPECT_EQ(source_of("Typical speeds\nfrom,to,Sun 00:00\n65,66", 1), slow_monday);
   EXPECT_EQ(source_of("from,to,speed_Monday_0000\n65,66", 0), slow_monday);
   EXPECT_EQ(source_of("to_osm_node,from_osm_node,Sat 00:00\n66,65", 2), slow_monday);
+  EXPECT_EQ(source_of("Acme,Sweden,monthly mean\n65,66", 1), slow_monday);
+  EXPECT_EQ(source_of("from,to,Mon 00:00\nid,id,km/h\n65,66", 0), slow_monday);
   EXPECT_THROW(source_of("1.23457E+11,1.23457E+11,12\n65,66", 1), Failure);
 }
 

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "net/deflated.h"
 #include "net/echo_server.h"
 #include "net/frames.h"
 #include "net/gzip.h"
@@ -102,6 +103,24 @@ TEST(Callers, ACallBeyondItsLimitIsRefusedBeforeItIsInflated) {
   EXPECT_THAT(client.send(too_large).read(R"("})"), testing::HasSubstr("inflates to over"));
   ASSERT_TRUE(callers->find_by_name("dispatch").begin_call().value()) << "the refusal has freed its place";
   EXPECT_THAT(client.send(too_large).read(R"("})"), testing::HasSubstr("max_in_flight"));
+}
+
+TEST(Callers, InflatedQueriesThatWaitForTheirLoopAreCharged) {
+  EchoServer echo{{.max_receiving_bytes = 8 << 20}};
+  echo.router.handle("GET", "/stall", Access::kOpen, [](const ExchangePtr& exchange) {
+    std::this_thread::sleep_for(2s);
+    exchange->respond(make_response(200, kTextType, ""));
+  });
+  // Each call fits alone, and is answered before the loop takes the next. They take little room until inflated.
+  const std::string packed = deflated(std::string(4 << 20, ' ') + "{}").substr(grpc::kPrefixBytes);
+  std::string calls;
+  for (int call = 1; call <= 6; ++call) {
+    calls += fmt::format("POST {} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nKestrel-Call: {}\r\n"
+                         "Content-Encoding: deflate\r\nContent-Length: {}\r\n\r\n{}", kEcho.path, call, packed.size(), packed);
+  }
+  RawClient client{echo.start()};
+  client.send(calls + "GET /stall HTTP/1.1\r\nHost: localhost\r\nKestrel-Call: 9\r\n\r\n").finish();
+  EXPECT_THAT(client.read(), testing::AllOf(testing::HasSubstr("too many large requests"), testing::HasSubstr("\r\n\r\n{}")));
 }
 
 TEST(Callers, ALargeQueryIsInflatedWhileItsLoopAnswersOthers) {

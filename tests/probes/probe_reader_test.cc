@@ -42,6 +42,11 @@ TEST(ProbeReader, ReadsOneProbeInEveryForm) {
   }
 }
 
+TEST(ProbeReader, TakesAWordInAnotherScriptForAnUnknownHeading) {
+  const std::vector<std::string> expected{R"({"driver":"a","unixMs":"1800000000500","lon":-8.5,"lat":41.25})"};
+  EXPECT_EQ(read("driver,time,lon,lat,heading,speed\na,1800000000500,-8.5,41.25,нет,不明\n"), expected);
+}
+
 TEST(ProbeReader, FindsNestedFieldsByAMapAndTheRestByTheirNames) {
   const std::vector<std::string> entries{"driver=car.id", "lon=at.xy.0", "latitude=at.xy.1", "time=/at/t.utc",
                                          "speed=at.v"};

@@ -118,7 +118,8 @@ std::vector<Row> read_rows(LineReader lines) {
     if (cells.empty()) continue;
     Result<> read;
     if (names_both_nodes(cells) || (rows.empty() && !could_be_a_row(cells))) {
-      if (cells.size() > 1) read = read_header(cells).map([&](Layout given) { layout = given; });
+      // A title says nothing of the rows, whatever words it has.
+      if (names_both_nodes(cells) || cells.size() > kSpeedCounts.front()) read = read_header(cells).map([&](Layout given) { layout = given; });
     } else {
       read = read_row(cells, layout).map([&](const Row& row) { rows.push_back(row); });
     }

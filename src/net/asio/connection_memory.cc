@@ -10,11 +10,11 @@ tl::unexpected<Error> no_room(std::string_view why) {
   return tl::unexpected{Error{Code::kResourceExhausted, std::string{why}, 1s}};
 }
 
+}  // namespace
+
 tl::unexpected<Error> no_room_for_large_request() {
   return no_room("the node is receiving or working on too many large requests at once");
 }
-
-}  // namespace
 
 ConnectionMemory::~ConnectionMemory() {
   leave_strangers();

@@ -4,6 +4,8 @@
 
 namespace kestrel::net {
 
+tl::unexpected<Error> no_room_for_large_request();
+
 // Charges what one connection holds to the budgets that bound it. A stranger draws only on its loop's Strangers.
 class ConnectionMemory {
  public:

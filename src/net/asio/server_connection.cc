@@ -253,9 +253,13 @@ void ServerConnection::inflate_aside(const Ticket& ticket, Request request) {
     run(ticket, std::move(whole));
   };
   service_.inflating->post([request = std::move(request), charge = std::move(*charge), go_on, weak = weak_from_this(),
+                            room = ByteBudget::Share{service_.allowances.from_clients},
                             most = ticket.max_inflated_bytes(), mailbox = loop().mailbox()]() mutable {
     Result<std::string> body = weak.expired() ? caller_gone() : inflated(request.body, most);
-    mailbox->post([request = std::move(request), body = std::move(body), go_on]() mutable {
+    // A busy loop may leave many bodies waiting, so each is charged until its call is.
+    if (body && !room.try_set(body->size())) body = no_room_for_large_request();
+    mailbox->post([request = std::move(request), body = std::move(body), room = std::move(room), go_on]() mutable {
+      room.set(0);
       go_on(std::move(request), std::move(body));
     });
   });
