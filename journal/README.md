@@ -50,6 +50,7 @@ untuned study that came before this code.
 | [Layers](layers.md), [the same closures](same-closures.md), [joined speed files](joined-speed-files.md) | The ranking of overrides; one set of them for all metrics of a snapshot; files that have run together |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | [What a probe costs](probe-costs.md), [checkpoints](checkpoints.md), [the probe log](probe-log.md) | Work that follows the probes; small seals and takeovers; a plain log against RocksDB |
+| [A tour is one route](tour-is-one-route.md), [points stay](points-stay.md), [a pair's own slot](pairs-own-slot.md) | Dwells in the plain route's search; a point stays for whoever can reach it; no pair depends on the others of its call |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
@@ -59,6 +60,10 @@ untuned study that came before this code.
 | [Sources](sources.md), [feeds](feeds.md) | Speeds and ages from one function; each fix at its own time, and what a sender declares |
 | [Followers](followers.md), [takeovers from a summary](summary-takeovers.md) | An exact copy of each owner; what a new owner knows without one |
 | [One door](one-door.md), [callers](callers.md) | One path for every call, and admission by cost and by waiting; names, shares and tracing |
+| [Weighing requests](weighing-requests.md), [classing calls](classing-calls.md), [charged before taken](charged-before-taken.md) | Bounds before decoding; who says that a call is small; one budget for a query node's memory |
+| [A safe default](safe-default.md), [one list of what is confirmed](one-list-of-what-is-confirmed.md) | What vouches for an ingest node's disk; what backups, restores and rescues carry |
+| [Overrides' lifetimes](override-lifetimes.md), [no minority moves the time](no-minority-moves-the-time.md) | How long an override lasts when clocks step; the median of the boot clocks, and counting each sender once |
+| [Each fix once](each-fix-once.md), [old queues](old-queues.md), [late crowds](late-crowds.md) | Whether a fix is new; dating a queue that was learned as traffic; telling an upload from a late feed |
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
@@ -87,6 +92,7 @@ untuned study that came before this code.
 | [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
 | [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [the third](third-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
 | [The fourth stage](fourth-stage.md), [its promises](last-promises-of-0.11.md), [the old cases](old-cases.md) | What the release meets and misses, and its last checks |
+| [The first stage of 0.11.1](first-stage-of-0.11.1.md), [its changed tests](changed-tests-of-0.11.1.md) | What was fixed, what the fixes broke and cost, and what is left |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

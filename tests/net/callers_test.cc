@@ -115,12 +115,15 @@ TEST(Callers, InflatedQueriesThatWaitForTheirLoopAreCharged) {
   const std::string packed = deflated(std::string(4 << 20, ' ') + "{}").substr(grpc::kPrefixBytes);
   std::string calls;
   for (int call = 1; call <= 6; ++call) {
-    calls += fmt::format("POST {} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nKestrel-Call: {}\r\n"
-                         "Content-Encoding: deflate\r\nContent-Length: {}\r\n\r\n{}", kEcho.path, call, packed.size(), packed);
+    calls += fmt::format(
+        "POST {} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nKestrel-Call: {}\r\n"
+        "Content-Encoding: deflate\r\nContent-Length: {}\r\n\r\n{}",
+        kEcho.path, call, packed.size(), packed);
   }
   RawClient client{echo.start()};
   client.send(calls + "GET /stall HTTP/1.1\r\nHost: localhost\r\nKestrel-Call: 9\r\n\r\n").finish();
-  EXPECT_THAT(client.read(), testing::AllOf(testing::HasSubstr("too many large requests"), testing::HasSubstr("\r\n\r\n{}")));
+  EXPECT_THAT(client.read(),
+              testing::AllOf(testing::HasSubstr("too many large requests"), testing::HasSubstr("\r\n\r\n{}")));
 }
 
 TEST(Callers, ALargeQueryIsInflatedWhileItsLoopAnswersOthers) {

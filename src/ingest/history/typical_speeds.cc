@@ -119,7 +119,8 @@ std::vector<Row> read_rows(LineReader lines) {
     Result<> read;
     if (names_both_nodes(cells) || (rows.empty() && !could_be_a_row(cells))) {
       // A title says nothing of the rows, whatever words it has.
-      if (names_both_nodes(cells) || cells.size() > kSpeedCounts.front()) read = read_header(cells).map([&](Layout given) { layout = given; });
+      if (names_both_nodes(cells) || cells.size() > kSpeedCounts.front())
+        read = read_header(cells).map([&](Layout given) { layout = given; });
     } else {
       read = read_row(cells, layout).map([&](const Row& row) { rows.push_back(row); });
     }
