@@ -12,7 +12,7 @@ Three cases showed that one clock or one sender decided for all.
 
 A peer's answer bounds its time from both sides, by the call's start and end and by the rounding of the stamp. A node moves only if it is outside the median of those bounds, so neither delay nor rounding moves a time that is right.
 
-A node cannot tell a leap of its own boot clock from a pause. So after 3 s without a tick it gives no stamp, and tells its peers that it is unsure. It goes on once a majority agrees with it. Otherwise it takes the time of the peers that are sure, or the earliest if none is. With no peer that knows the run, it [asks its calendar](bugs/lone-leapt-clock-ends-closures.md).
+A node cannot tell a leap of its own boot clock from a pause. So after 3 s without a tick it gives no stamp, and tells its peers that it is unsure. It goes on once a majority agrees with it. Otherwise it takes the time of the peers that are sure, or [gives the run up](bugs/leapt-clocks-still-end-closures.md) if none is. The only ingest node [asks its calendar](bugs/lone-leapt-clock-ends-closures.md).
 
 | Option | Outcome |
 |---|---|

@@ -102,19 +102,18 @@ bool Timekeeper::settle(Instant now, bool has_asked_all) {
   std::vector<Offset> offsets = peers_offsets(run.resumed, now, true);
   if (unsure_since_) {
     std::vector<Offset> all = peers_offsets(run.resumed, now, false);
-    if (all.empty() && has_outrun_calendar_) {
-      if (!has_asked_all) return false;
-      runs_.clear();
-      unsure_since_.reset();
-      return true;
-    }
+    const bool is_alone = all.empty();
     all.push_back({own, own});
     const size_t agreeing = std::ranges::count_if(
         all, [own](Offset other) { return own >= other.least - kAgreeWithin && own <= other.most + kAgreeWithin; });
-    if (2 * agreeing <= voters_) {
+    if (2 * agreeing <= voters_ || (is_alone && has_outrun_calendar_)) {
       if (!has_asked_all) return false;
-      // Boot clocks leap only forward, so the earliest is right if all were held up.
-      const Offset right = offsets.empty() ? std::ranges::min(all, {}, &Offset::most) : median_of(offsets);
+      if (offsets.empty()) {
+        runs_.clear();
+        unsure_since_.reset();
+        return true;
+      }
+      const Offset right = median_of(offsets);
       if (own < right.least || own > right.most) run.offset = right.least;
     }
     unsure_since_.reset();

@@ -17,8 +17,9 @@ namespace kestrel::snapshot {
 // The invariant is that no minority of the boot clocks moves a run's time or makes it fall,
 // and that a new run begins after every stamp in the newest manifest. Each node follows the median of the nodes'
 // times. A node cannot tell a pause from a leap of its boot clock, so after either it is *unsure*: it gives no stamp,
-// and nobody follows it, until it has heard its peers again. If no peer knows the run, and the calendar has not moved as
-// far as the boot clock, nothing bears its time out. It then gives the run up, as if it had restarted.
+// and nobody follows it, until it has heard its peers again. It keeps the run only if a majority agrees with it or a
+// sure peer corrects it. Otherwise it gives the run up, as if it had restarted. The only ingest node has its calendar
+// for a witness.
 // Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
 //
 // Below feature level 3 all is stored by the calendar. The cluster's time then follows that forward, but never back.
@@ -70,7 +71,7 @@ class Timekeeper {
   // With no reading, the peer has said that it knows of no run.
   void hear(const std::string& peer, std::optional<Reading> reading);
   // Follows the peers. `has_asked_all` says that no more of them are likely to answer the calls since unsure_since().
-  // Returns whether this node's boot clock turns out to have leapt.
+  // Returns whether this node's boot clock has leapt, or nothing shows that it has not.
   bool settle(Instant now, bool has_asked_all);
   // Call it often, as the calendar may step. It takes only a time that a majority of the clocks bears out.
   void follow_calendar(int64_t unix_ms, Instant now);

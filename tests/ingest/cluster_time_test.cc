@@ -5,6 +5,7 @@
 #include "simulation/world/world.h"
 #include "snapshot/calendar.h"
 #include "snapshot/format.h"
+#include "support/known_bug.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -108,6 +109,18 @@ TEST_P(BootClocks, OfOneNodeMayLeapWhileNoPeerKnowsTheTime) {
   for (const Machine* node : nodes_) EXPECT_TRUE(lead_ms(*node)) << node->url();
 }
 
+TEST_P(BootClocks, OfAMinorityMayLeapTogetherWhileTheOthersRestart) {
+  const auto leaping = std::span{nodes_}.first(nodes_.size() / 2);
+  const auto others = std::span{nodes_}.subspan(leaping.size());
+  std::ranges::for_each(others, &Machine::kill);
+  world_.run_for(2s);
+  for (Machine* node : leaping) node->leap_boot_clock(2h);
+  watch(2s, 600ms);
+  for (Machine* node : others) node->start();
+  watch(8s, 600ms);
+  for (const Machine* node : nodes_) EXPECT_TRUE(lead_ms(*node)) << node->url();
+}
+
 TEST_P(BootClocks, OfTheOnlyNodeMayLeap) {
   for (Machine* node : std::span{nodes_}.subspan(1)) node->kill();
   urls_.resize(1);
@@ -115,6 +128,14 @@ TEST_P(BootClocks, OfTheOnlyNodeMayLeap) {
   nodes_.front()->leap_boot_clock(2h);
   watch(5s, 600ms);
   EXPECT_TRUE(lead_ms(*nodes_.front()));
+}
+
+TEST_P(BootClocks, OfAllNodesMayLeapAlike) {
+  for (Machine* node : nodes_) node->leap_boot_clock(2h);
+  world_.run_for(5s);
+  const std::optional<int64_t> lead = lead_ms(*nodes_.front());
+  ASSERT_TRUE(lead);
+  test::expect_known_bug("leapt-clocks-still-end-closures", *lead - first_lead_ms_ < 1000);
 }
 
 INSTANTIATE_TEST_SUITE_P(, BootClocks, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -108,6 +109,19 @@ TEST_P(LateCrowds, ThatStandInAQueueShowItOrMarkItsPlace) {
   fleets_.erase('E');
   run_for(1min);
   expect_both_fresh(3min);
+}
+
+TEST_P(LateCrowds, ThatReportAQueueInBatchesShowItOrMarkItsPlace) {
+  begin_twins(200, 2min);
+  fleets_['E'] = {.cars = 10, .late_s = 470, .sends_every_s = 120, .queues_from = second_ - 470};
+  run_for(6min);
+  int shown = 0;
+  for (int seal = 0; seal < 24; ++seal) {
+    run_for(5s);
+    shown += has_jam() || age_s('E') > 600;
+  }
+  EXPECT_GT(shown, 0);
+  test::expect_known_bug("batched-late-jam-comes-and-goes", shown == 24);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateCrowds, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());

@@ -35,7 +35,7 @@ SCRATCH = {
     "HeldJams": "renamed_ago_s_",
     "Jams": "found_ survey_",
     "Matcher": "far_fixes_lost_ follower_ output_ parting_ unused_",
-    "Places": "sighted_ ticked_",
+    "Places": "arrivals_ late_queues_ sighted_ ticked_",
     "Senders": "ended_",
     "Shard": "jobs_ queue_ rewind_due_ sort_space_",
 }
