@@ -160,7 +160,9 @@ void Calendar::settle_time() {
   timekeeper_.tick(scope_.now(), scope_.loop().unix_ms(), voters);
   const std::optional<Instant> since = timekeeper_.unsure_since();
   if (!timekeeper_.settle(scope_.now(), since && has_asked_all(*since))) return;
-  spdlog::warn("this machine's boot clock may have leapt ahead; the node goes by the other ingest nodes' time, or by the calendar");
+  spdlog::warn(
+      "this machine's boot clock may have leapt ahead; the node goes by the other ingest nodes' time, or by the "
+      "calendar");
   if (!timekeeper_.run()) senders_.clear();
   // What was read before the leap is now too late by as much.
   std::erase_if(readings_, [&](const auto& peer) { return peer.second.taken < since; });

@@ -98,7 +98,7 @@ TEST_P(BootClocks, OfAMinorityMayRunFastAndLeapByAnyAmount) {
 TEST_P(BootClocks, OfOneNodeMayLeapWhileNoPeerKnowsTheTime) {
   const auto others = std::span{nodes_}.subspan(1);
   const bool is_one_paused = GetParam() % 4 < 2;
-  for (Machine* node : others) is_one_paused && node == others.front() ? node->pause() : node->kill();
+  for (Machine* node : others) is_one_paused&& node == others.front() ? node->pause() : node->kill();
   world_.run_for(2s);
   nodes_.front()->leap_boot_clock(2h);
   watch(2s, 600ms);
