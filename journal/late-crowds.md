@@ -11,6 +11,7 @@
 
 It looks like a backfill if it has history, which is fixes that are over five minutes late, and all of it came within ten minutes. So does an overdue crowd that has ended within about an hour.
 The feed goes on if half of its usual drivers, half of the most that it had in the last 22 minutes, and at least three, were under way in the last five minutes. An upload is never learned for good.
+What comes with it is left out [only as far as its history explains it](bugs/upload-hides-lost-batched-feed.md).
 
 Each late count's name now has the half minute in which it came. So the census still merges in any order, and no owner keeps a state of its own. `Arrivals` sums the counts by that time, and finds the largest crowd.
 An earlier release takes such a name for just another counter, and its own late counts are never left out.

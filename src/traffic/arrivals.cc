@@ -1,6 +1,7 @@
 #include "traffic/arrivals.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/hot_path.h"
@@ -33,6 +34,47 @@ bool LateCrowd::brought(int32_t tick, uint32_t name) const {
   const int64_t came = tick / SquareCensus::kTicksPerSlot + late_slots;
   if (late_slots >= kHistorySlots) return came >= first - 1 && came <= std::max(last + 1, first + kBriefSlots - 1);
   return late_slots >= (has_history ? 1 : 2 * kSlotsPerMinute) && std::abs(came - last) <= 1;
+}
+
+// Another sender's batch may come at the same time. So past its history, a crowd has no more drivers than it had in the
+// minute before. Any more are another sender's, which is taken to go on for as long as the counts allow.
+SquareCensus LateCrowd::others_in(std::span<const SquareCensus* const> squares) const {
+  constexpr int32_t kTicksPerMinute = SquareCensus::kTicksPerSlot * kSlotsPerMinute;
+  struct Tick {
+    uint32_t own = 0;
+    uint32_t in_doubt = 0;
+    uint32_t name = 0;
+  };
+  std::map<int32_t, Tick> ticks;
+  for (const SquareCensus* square : squares) {
+    for (const auto& [key, drivers] : square->under_way) {
+      if (!brought(key.first, key.second)) continue;
+      Tick& counts = ticks[key.first];
+      if (SquareCensus::late_slots_in(key.second) >= kHistorySlots) {
+        counts.own += drivers;
+      } else {
+        counts.in_doubt += drivers;
+        counts.name = key.second;
+      }
+    }
+  }
+  SquareCensus others;
+  uint32_t most_others = 0;
+  for (auto& [tick, counts] : ticks) {
+    if (counts.in_doubt == 0) continue;
+    uint32_t most_own = 0;
+    for (auto before = ticks.lower_bound(tick - kTicksPerMinute); before->first < tick; ++before)
+      most_own = std::max(most_own, before->second.own);
+    const uint32_t room = most_own - std::min(most_own, counts.own);
+    most_others = std::max(most_others, counts.in_doubt - std::min(counts.in_doubt, room));
+    const uint32_t drivers = std::min(most_others, counts.in_doubt);
+    counts.own += counts.in_doubt - drivers;
+    if (drivers != 0) others.under_way[{tick, counts.name}] = drivers;
+  }
+  // An upload's own drivers vary a little, and those ticks must not outvote the other sender's.
+  for (auto count = others.under_way.begin(); count != others.under_way.end();)
+    count = 2 * count->second < most_others ? others.under_way.erase(count) : std::next(count);
+  return others;
 }
 
 Arrivals::Arrivals(const SquareCensus& square, int64_t now_slot) : first_slot_(now_slot + 1 - std::ssize(slots_)) {

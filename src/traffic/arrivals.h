@@ -19,6 +19,8 @@ struct LateCrowd {
   bool was_backfill(int64_t now_slot) const;
   // Whether the fixes behind a census's count came with it.
   bool brought(int32_t tick, uint32_t name) const;
+  // Those of the counts that came with it in some squares which its history does not explain.
+  SquareCensus others_in(std::span<const SquareCensus* const> squares) const;
 
   int64_t first = 0;
   int64_t last = 0;

@@ -353,9 +353,20 @@ Places::Usual Places::find_usual(std::span<const Square> near, const DriversByTi
 
   const std::optional<LateCrowd> upload = arrivals.upload(earlier_minutes);
   if (upload && (upload->is_brief() || upload->was_backfill(slot_at(now())))) {
-    const DriversByTick rest = ticks_without(*upload, near, first_recent_minute(), kRecentMinutes);
-    const Earlier earlier = learn_earlier(place, ticks_without(*upload, near, first_open_minute(), kEarlierMinutes));
-    const Usual without = learn_recent(place, earlier, rest);
+    DriversByTick rest = ticks_without(*upload, near, first_recent_minute(), kRecentMinutes);
+    DriversByTick earlier = ticks_without(*upload, near, first_open_minute(), kEarlierMinutes);
+    Usual without = learn_recent(place, learn_earlier(place, earlier), rest);
+    // What may be another sender's counts only if it raises the usual drivers, as a few strays could outvote a young
+    // feed.
+    if (const SquareCensus others = upload->others_in(census_of(near)); !others.under_way.empty()) {
+      DriversByTick more{others, first_recent_minute(), kRecentMinutes};
+      more.add(rest);
+      earlier.add({others, first_open_minute(), kEarlierMinutes});
+      if (const Usual with = learn_recent(place, learn_earlier(place, earlier), more); with.drivers > without.drivers) {
+        without = with;
+        rest = std::move(more);
+      }
+    }
     // A feed that has just turned late leaves fewer prompt drivers than there lately were, whatever is usual.
     uint32_t half = std::max(without.drivers / 2, kLeastQuorum);
     for (const uint32_t drivers : rest.by_minute()) half = std::max(half, drivers / 2);

@@ -110,6 +110,35 @@ INSTANTIATE_TEST_SUITE_P(, SmallUploadInAYoungPlace, testing::ValuesIn(simulatio
 INSTANTIATE_TEST_SUITE_P(BesideALateFeed, SmallUploadInAYoungPlace, testing::Values(22, 34, 43, 65, 69),
                          testing::PrintToStringParamName());
 
+// The parameter is a seed.
+class UploadBesideAFirstBatch : public FedTowns, public testing::WithParamInterface<uint64_t> {};
+
+// The town at A is a twin that hears no upload.
+TEST_P(UploadBesideAFirstBatch, HidesNoLossOfThatBatchsSender) {
+  Random random{GetParam()};
+  const auto one_of = [&](std::initializer_list<int> values) { return std::data(values)[random.below(values.size())]; };
+  const int batch_s = one_of({120, 180, 240});
+  // Its trips give it other ids than the batch's cars have.
+  const Fleet other{.cars = one_of({40, 120}), .late_s = one_of({0, 0, 500}), .trip_s = 1500};
+  SCOPED_TRACE(fmt::format("a batch of {} s, and {} cars that are {} s late", batch_s, other.cars, other.late_s));
+  fleets_ = {{'A', {8}}, {'D', {8}}};
+  run_for(120s + 1s * random.below(30));
+  ASSERT_LT(age_s('D'), 15);
+  upload('B', {72}, batch_s);
+  upload('E', {72}, batch_s);
+  run_for(1s * random.below(10));
+  upload('E', other, 1200);
+  for (int minute = 1; minute <= 11; ++minute) {
+    run_for(1min);
+    ASSERT_GE(age_s('A'), std::min(60 * minute - 15, 601)) << "in minute " << minute;
+    ASSERT_GE(age_s('D'), std::min(60 * minute - 15, 601)) << "in minute " << minute;
+    if (random.below(4) == 0) take_over();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, UploadBesideAFirstBatch, testing::ValuesIn(simulation::seeds(16)),
+                         testing::PrintToStringParamName());
+
 using ShortUpload = FedTowns;
 
 TEST_F(ShortUpload, HidesNoLossOfAFeedThatIsYoungerThanItIsLong) {
