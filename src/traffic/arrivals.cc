@@ -109,7 +109,7 @@ std::optional<LateCrowd> Arrivals::crowd_by(uint32_t Slot::* size, int64_t earli
   const auto is_large = [=](const Slot& slot) { return slot.*size >= quarter_of(most); };
   int64_t first = first_used_ + (std::ranges::find_if(used, is_large) - used.begin());
   // A late feed may have begun small.
-  while (first > 0 && 2 * slots_[first - 1].history > slots_[first - 1].all) --first;
+  while (first > 0 && 4 * slots_[first - 1].history > slots_[first - 1].all) --first;
 
   LateCrowd crowd{.first = first_slot_ + first, .last = first_slot_ + first};
   int64_t lead_of_late = 0;

@@ -111,6 +111,23 @@ TEST_P(LateCrowds, ThatStandInAQueueShowItOrMarkItsPlace) {
   expect_both_fresh(3min);
 }
 
+TEST_P(LateCrowds, ThatGrowFromAFewAreMarkedOnceThePromptPhonesAreUnderAQuarter) {
+  fleets_['D'] = {.cars = 8};
+  fleets_['E'] = {.cars = one_of({4, 6}), .late_s = one_of({640, 700})};
+  run_for(100s);
+  fleets_['E'].cars = one_of({90, 300});
+  run_for(4min);
+  EXPECT_GT(age_s('E'), 600);
+}
+
+TEST_P(LateCrowds, ThatUploadInPartsAgeNoTown) {
+  begin_twins(20, 100s);
+  for (int part = 0; part < 2; ++part, run_for(90s)) upload('E', {200}, 480);
+  run_for(1min);
+  EXPECT_LT(age_s('A'), 30);
+  test::expect_known_bug("upload-in-parts-ages-healthy-town", age_s('D') < 30);
+}
+
 TEST_P(LateCrowds, ThatReportAQueueInBatchesShowItOrMarkItsPlace) {
   begin_twins(200, 2min);
   fleets_['E'] = {.cars = 10, .late_s = 470, .sends_every_s = 120, .queues_from = second_ - 470};
