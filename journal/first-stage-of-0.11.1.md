@@ -46,6 +46,8 @@ So the first version of nearly every large fix broke something. The fixes of tho
 - Each seen once: an upload that had been left out counted again six minutes after its feed fell to a healthy size. A lone ingest node that was paused while its calendar stepped back lost its quiet places' ages. Phones with fast clocks that report every 15 to 20 s showed little of a jam, as in 0.11.0.
 - An old node's leapt clock once ended a closure in an upgrade.
 
-## The first run of all checks
+## The runs of all checks
 
-It ran on a busy machine, and four checks failed. The counts of instructions took in the thread that checks a map's pages again. Two tests expected an old message and an old listing. The oracle of E6 did not know that a route starts at a stop just behind its driver, which is inferred, as the record lacked the request.
+The first ran on a busy machine, and four checks failed. The counts of instructions took in the thread that checks a map's pages again. Two tests expected an old message and an old listing. The oracle of E6 did not know that a route starts at a stop just behind its driver, which is inferred, as the record lacked the request.
+
+The second passed every test and fault run, and failed on two lines that were too long. Each case of a fixed bug was seen to pass with its fix, but the cases were not all run again together at the end.

@@ -19,6 +19,7 @@ enum class Confirmed {
 };
 
 // A week belongs to a map, so the maps come before the weeks.
-inline constexpr std::array kAllConfirmed{Confirmed::kOverrides, Confirmed::kMaps, Confirmed::kWeeks, Confirmed::kDrains};
+inline constexpr std::array kAllConfirmed{Confirmed::kOverrides, Confirmed::kMaps, Confirmed::kWeeks,
+                                          Confirmed::kDrains};
 
 }  // namespace kestrel::snapshot

@@ -194,7 +194,12 @@ class RuleTest(unittest.TestCase):
 
     def test_a_route_starts_behind_its_driver_only_at_a_stop_that_is_just_behind(self):
         road = FORWARD._replace(share=0.5)
-        for share, is_at_stop, found in (0.3, True, []), (0.3, False, [WRONG]), (0.2, True, [WRONG]), (0.6, True, [WRONG]):
+        for share, is_at_stop, found in (
+            (0.3, True, []),
+            (0.3, False, [WRONG]),
+            (0.2, True, [WRONG]),
+            (0.6, True, [WRONG]),
+        ):
             start = {"positions": [{"segment": road.segment, "offset": round(share * LAST_OFFSET)}]}
             snap = Snap({}, False, start, False).take_scores([road])
             snap.starts_at_its_stop = is_at_stop
