@@ -51,3 +51,5 @@ So the first version of nearly every large fix broke something. The fixes of tho
 The first ran on a busy machine, and four checks failed. The counts of instructions took in the thread that checks a map's pages again. Two tests expected an old message and an old listing. The oracle of E6 did not know that a route starts at a stop just behind its driver, which is inferred, as the record lacked the request.
 
 The second passed every test and fault run, and failed on two lines that were too long. Each case of a fixed bug was seen to pass with its fix, but the cases were not all run again together at the end.
+
+The third failed only in the live map's test, which had passed twice. It read the page's address while that still named the view before the last move, as MapLibre writes it late, and the link rightly gave the new view. The test now waits until the address names the view. No second reader has seen that change.

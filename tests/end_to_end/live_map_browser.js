@@ -1,7 +1,7 @@
 // Uses the live map of live_map_test.py's town as a person would.
 // usage: node live_map_browser.js CHROMIUM URL TOKEN SECRET ROAD_NAME NODE_PID
 // The last step kills that node. With SCREENSHOTS set to a folder, each step leaves one there.
-/* global document, innerWidth, map */
+/* global location, document, innerWidth, map */
 import assert from 'node:assert/strict';
 
 import {openPage, PATIENCE_MS} from './browser.js';
@@ -484,7 +484,12 @@ async function aKilledNodeIsNamedAndAnotherOffered() {
 }
 
 async function theOtherNodeShowsTheSamePlace() {
-  const {hash} = new URL(page.url());
+  // MapLibre writes the view into the address up to 300 ms after a move.
+  await page.waitForFunction(() => {
+    const [lat, lng] = location.hash.split('/').slice(1).map(Number);
+    return Math.abs(lat - map.getCenter().lat) < 0.002 && Math.abs(lng - map.getCenter().lng) < 0.002;
+  });
+  const hash = await page.evaluate(() => location.hash);
   await page.locator('#lost a').first().tap();
   await giveToken(token, /Overview/);
   await findMap();
