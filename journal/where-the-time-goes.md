@@ -326,3 +326,10 @@ So no call was made under the new map. Each of those query nodes held the whole 
 
 Two wrong guesses. Zeroing pages was 7% to 12% of a query node in the first profile, but that was its first labels, and later it was under 1%.
 And 17 query nodes began to download the whole map at their start. They had asked a traffic node that held it whole, and so had no index. That has been mended.
+
+## The fourth question
+
+The work on speed for 0.11.1 was measured at an eighth of the size or less, where no network lies between nodes and a region's pages come from the same disk.
+**What share of the platform's load do twelve machines of 8 cores carry now, beside 0.11.0 on the same machines, also with a zone lost? How soon are nodes back after a restart and a power cut, and which of the known faults at the limits still break a promise?**
+
+The smallest cluster for it is those twelve and ten callers, as six were short of CPU at half of the load. The query machines join only once the others have built the map.
