@@ -303,11 +303,12 @@ uint32_t PlaceIndex::lag_ms_at(Coordinate point) const {
 void PlaceIndex::list_stale() {
   stale_.clear();
   by_vendor_.clear();
+  undated_.clear();
   for (const Slot& slot : slots_) {
     if (slot.is_busy == 0) continue;
     const uint32_t lag_ms = lag_ms_of(slot.square);
     if (lag_ms > kStaleLagMs || std::ranges::binary_search(with_old_jam_, slot.square))
-      stale_[slot.square.row()].push_back({slot.square, lag_ms});
+      (lag_ms == kUndated ? undated_ : stale_)[slot.square.row()].push_back({slot.square, lag_ms});
     if (vendors_.contains(slot.square)) by_vendor_[slot.square.row()].push_back({slot.square, std::max(lag_ms, 1U)});
   }
   for (StaleRows* rows : {&stale_, &by_vendor_}) {

@@ -79,8 +79,10 @@ class PlaceIndex {
   static size_t home_slot(Square square, size_t slots) { return uint64_t{square.key * 0x9E3779B1U} * slots >> 32; }
   // How far a point's place lies behind the newest, whether probes or a vendor date it. It is 0 if that is unknown.
   uint32_t lag_ms_at(Coordinate point) const;
-  // A place is stale if it usually has a feed, and clearly lags or is of unknown age. This gives the oldest within that
-  // distance that lags by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
+  // Whether that is unknown. Any answer for such a point is degraded.
+  bool is_undated(Coordinate point) const { return lag_ms_of(Square::at(point)) == kUndated; }
+  // A place is stale if it usually has a feed, and clearly lags. This gives the oldest within that distance that lags
+  // by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
   std::optional<Square> oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
                                           const std::function<bool(Square)>& counts) const {
     return oldest_near(stale_, point, distance_m, lag_ms, counts);
@@ -90,7 +92,13 @@ class PlaceIndex {
                                               const std::function<bool(Square)>& counts) const {
     return oldest_near(by_vendor_, point, distance_m, 0, counts);
   }
-  bool has_stale() const { return !stale_.empty() || !by_vendor_.empty(); }
+  // Likewise any one of those that usually have a feed and are of unknown age.
+  std::optional<Square> undated_near(Coordinate point, double distance_m,
+                                     const std::function<bool(Square)>& counts) const {
+    return oldest_near(undated_, point, distance_m, 0, counts);
+  }
+  // Whether any of those three could find a place.
+  bool has_stale() const { return !stale_.empty() || !by_vendor_.empty() || !undated_.empty(); }
   // One of the points with no road nearby that a week in use knows of. Empty too if some week does not list its places.
   std::optional<Coordinate> without_history(std::span<const Coordinate> points) const;
   const Famine& famine() const { return famine_; }
@@ -133,6 +141,7 @@ class PlaceIndex {
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   StaleRows stale_;
   StaleRows by_vendor_;
+  StaleRows undated_;
   // The first of these counts only probes, and the second counts vendors too.
   Instant newest_ = Instant::min();
   Instant newest_of_all_ = Instant::min();

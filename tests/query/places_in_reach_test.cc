@@ -7,13 +7,38 @@
 namespace kestrel::query {
 namespace {
 
-bool counts(Square dead, Coordinate source, Coordinate target, double length_m) {
+constexpr Instant kNow = Instant{} + 24h;
+
+// What dates a trip, given each place's time.
+snapshot::PlaceIndex::Oldest date(const std::map<Square, std::optional<Instant>>& times, Coordinate source,
+                                  Coordinate target, double length_m) {
   snapshot::pb::Manifest manifest;
-  snapshot::set_places(std::array{SquareFeed{dead, 0, true, 6000, 30}}, *manifest.add_seals());
-  const snapshot::PlaceIndex places{manifest, std::array{std::optional{Instant{}}}};
+  std::vector<std::optional<Instant>> as_of;
+  for (const auto& [square, time] : times) {
+    snapshot::set_places(std::array{SquareFeed{square, 0, false, 6000, 30}}, *manifest.add_seals());
+    as_of.push_back(time);
+  }
+  const snapshot::PlaceIndex places{manifest, as_of};
   std::vector<Coordinate> found;
   append_oldest_in_reach(places, {{&source, 1}, {&target, 1}, [=](size_t) { return length_m; }}, found);
-  return !found.empty();
+  return places.oldest_of(std::array{source, target}, found);
+}
+
+bool counts(Square dead, Coordinate source, Coordinate target, double length_m) {
+  std::map<Square, std::optional<Instant>> times{{Square::at(source), kNow}, {Square::at(target), kNow}};
+  times[dead] = std::nullopt;
+  return date(times, source, target, length_m).unknown.has_value();
+}
+
+TEST(PlacesInReach, APlaceOfUnknownAgeHidesNoOldOne) {
+  const Square own = Square::at(Coordinate::from_degrees(10, 1));
+  for (const std::optional<Instant> own_time : {std::optional{kNow}, std::optional<Instant>{}}) {
+    const auto oldest = date(
+        {{own, own_time}, {own.moved(1, 0), std::nullopt}, {own.moved(2, 0), kNow - 5min}, {own.moved(90, 0), kNow}},
+        own.centre(), own.centre(), 20'000);
+    EXPECT_TRUE(oldest.unknown);
+    EXPECT_EQ(oldest.as_of, kNow - 5min);
+  }
 }
 
 TEST(PlacesInReach, AStraightTripBesideADeadPlaceCannotPassIt) {

@@ -3,14 +3,15 @@
 
 #include "query/closures.h"
 #include "query/matrix/matrix_job.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::query {
 namespace {
 
-// The call asks only for a time, and its own place is the only one.
-size_t pairs_measured_in_a_place_dated(std::optional<Instant> as_of) {
+constexpr Instant kNow = Instant{} + 24h;
+
+// The call asks only for a time. The only places are its own, one nearby and a fresh one far away.
+size_t pairs_measured(std::optional<Instant> own_as_of, std::optional<Instant> nearby_as_of) {
   const map::Map map = test::make_map(test::grid_network(4, 4));
   Closures open{map, {}};
   v1::MatrixRequest request;
@@ -19,7 +20,9 @@ size_t pairs_measured_in_a_place_dated(std::optional<Instant> as_of) {
   const Square own = Square::at(Coordinate::from_degrees(request.targets(0).lon(), request.targets(0).lat()));
   snapshot::pb::Manifest manifest;
   snapshot::set_places(std::array{SquareFeed{own, 0, false, 6000, 30}}, *manifest.add_seals());
-  const snapshot::PlaceIndex places{manifest, std::array{as_of}};
+  snapshot::set_places(std::array{SquareFeed{own.moved(3, 0), 0, false, 6000, 30}}, *manifest.add_seals());
+  snapshot::set_places(std::array{SquareFeed{own.moved(300, 0), 0, false, 6000, 30}}, *manifest.add_seals());
+  const snapshot::PlaceIndex places{manifest, std::array{own_as_of, nearby_as_of, std::optional{kNow}}};
   MatrixJob job{open.costs(), request, map::kSnapRule, &places};
   overlay::Search search;
   EXPECT_TRUE(job.solve_here(open.costs(), search));
@@ -29,8 +32,13 @@ size_t pairs_measured_in_a_place_dated(std::optional<Instant> as_of) {
 
 // Such an answer is degraded whatever its path passes, so its length rules nothing out.
 TEST(UndatedPlaces, MakeNoCallMeasureItsLengths) {
-  EXPECT_EQ(pairs_measured_in_a_place_dated(Instant{} + 24h), 0);
-  test::expect_known_bug("surge-power-cut-makes-calls-dear", pairs_measured_in_a_place_dated(std::nullopt) == 0);
+  EXPECT_EQ(pairs_measured(kNow, kNow), 0);
+  EXPECT_EQ(pairs_measured(std::nullopt, std::nullopt), 0);
+}
+
+TEST(UndatedPlaces, LengthsAreStillMeasuredWhereTheyCanSpareAMarkOrAnAge) {
+  EXPECT_EQ(pairs_measured(kNow, std::nullopt), 1);
+  EXPECT_EQ(pairs_measured(std::nullopt, kNow - 5min), 1);
 }
 
 }  // namespace

@@ -109,10 +109,14 @@ bool MatrixJob::should_measure() const {
   const size_t columns = pairs_.targets.point_count();
   if (std::min(rows, columns) > 1 && rows * columns > kMostPairs) return false;
   const Coordinate hub = (rows < columns ? pairs_.sources : pairs_.targets).parts().front().place;
-  return places_
-      ->oldest_stale_near(hub, 3 * furthest_m(snaps_, hub) + kLikelyDetourM, own_lag_ms() + kWorthRulingOutMs,
-                          [](Square) { return true; })
-      .has_value();
+  const double near_m = 3 * furthest_m(snaps_, hub) + kLikelyDetourM;
+  const auto any = [](Square) { return true; };
+  if (places_->oldest_stale_near(hub, near_m, own_lag_ms() + kWorthRulingOutMs, any)) return true;
+  // An answer for a place of unknown age is degraded whatever other such places its paths pass.
+  const auto has_undated = [this](const Side& side) {
+    return std::ranges::any_of(side.parts(), [this](const Part& part) { return places_->is_undated(part.place); });
+  };
+  return !has_undated(pairs_.targets) && !has_undated(pairs_.sources) && places_->undated_near(hub, near_m, any);
 }
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {

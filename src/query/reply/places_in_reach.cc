@@ -75,10 +75,12 @@ void append_oldest_in_reach(const snapshot::PlaceIndex& places, const TripTable&
   const Coordinate hub = targets.front().place;
   double near_m = 0;
   uint32_t own_lag_ms = 0;
+  bool is_undated = false;
   for (const std::vector<End>* side : {&sources, &targets}) {
     for (const End& end : *side) {
       near_m = std::max(near_m, distance_m(hub, end.place) + end.longest_m / 2 + Square::kHeightM);
       own_lag_ms = std::max(own_lag_ms, places.lag_ms_at(end.place));
+      is_undated = is_undated || places.is_undated(end.place);
     }
   }
   const auto could_pass = [&](Square square) {
@@ -97,6 +99,9 @@ void append_oldest_in_reach(const snapshot::PlaceIndex& places, const TripTable&
     out.push_back(oldest->centre());
   if (const std::optional<Square> oldest = places.oldest_by_vendor_near(hub, near_m, std::cref(could_pass)))
     out.push_back(oldest->centre());
+  if (is_undated) return;
+  if (const std::optional<Square> undated = places.undated_near(hub, near_m, std::cref(could_pass)))
+    out.push_back(undated->centre());
 }
 
 }  // namespace kestrel::query

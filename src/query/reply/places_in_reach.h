@@ -16,7 +16,8 @@ struct TripTable {
 };
 
 // Adds a point in the oldest stale place that a path as long as one of the trips could pass, unless one of their ends
-// is as old, and one in the oldest such place that a vendor dates.
+// is as old. It adds one in the oldest such place that a vendor dates, and one in such a place of unknown age, unless
+// an end's age is unknown too.
 void append_oldest_in_reach(const snapshot::PlaceIndex& places, const TripTable& trips, std::vector<Coordinate>& out);
 
 }  // namespace kestrel::query
