@@ -33,10 +33,33 @@ std::optional<uint64_t> number_in(const std::filesystem::path& path, std::string
   return std::nullopt;
 }
 
+uint64_t machine_bytes() { return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)); }
+
+// The two versions of cgroups have different names for the same count.
+uint64_t count_in(const std::filesystem::path& group, std::string_view name, std::string_view name_in_version_1) {
+  const std::optional<uint64_t> count = number_in(group / "memory.stat", name_in_version_1);
+  return count ? *count : number_in(group / "memory.stat", name).value_or(0);
+}
+
+// The machine, or a limited cgroup.
+struct Pool {
+  int64_t spare_for(uint64_t own) const {
+    const uint64_t others = allocated - std::min(allocated, own);
+    const uint64_t kept_free = size / 16 + others / 4;
+    const double spare = static_cast<double>(size) - static_cast<double>(used + kept_free);
+    return static_cast<int64_t>(spare * static_cast<double>(own) / static_cast<double>(own + others + 1));
+  }
+
+  uint64_t size = 0;
+  uint64_t used = 0;
+  // This is the part of `used` that is not in files or the kernel.
+  uint64_t allocated = 0;
+};
+
 }  // namespace
 
 uint64_t usable_memory_bytes(const std::filesystem::path& root) {
-  auto least = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  uint64_t least = machine_bytes();
   for (const std::filesystem::path& group : cgroup_folders("memory", root))
     least = std::min(least, limit_of(group).value_or(least));
   return least;
@@ -52,12 +75,29 @@ MemoryUse memory_use(const std::filesystem::path& root) {
   for (const std::filesystem::path& group : cgroup_folders("memory", root)) {
     const std::optional<uint64_t> limit = limit_of(group);
     if (!limit) continue;
-    const std::filesystem::path stat = group / "memory.stat";
-    const uint64_t all = std::max(number_in(stat, "anon"), number_in(stat, "total_rss")).value_or(0);
+    const uint64_t all = count_in(group, "anon", "total_rss");
     const uint64_t of_others = all - std::min(all, use.allocated);
     use.limit = std::min(use.limit, *limit - std::min(*limit, of_others));
   }
   return use;
+}
+
+int64_t spare_memory_bytes(const std::filesystem::path& root) {
+  const auto of_machine = [&](std::string_view name) {
+    return number_in(root / "proc/meminfo", name).value_or(0) << 10;
+  };
+  const uint64_t own = allocated_bytes(root), size = of_machine("MemTotal:");
+  const uint64_t used = size - std::min(size, of_machine("MemAvailable:")) + of_machine("Mapped:");
+  int64_t least = Pool{size, used, of_machine("AnonPages:")}.spare_for(own);
+  for (const std::filesystem::path& group : cgroup_folders("memory", root)) {
+    const std::optional<uint64_t> limit = limit_of(group);
+    if (!limit || *limit >= size) continue;
+    const uint64_t allocated = count_in(group, "anon", "total_rss");
+    const uint64_t in_files =
+        count_in(group, "file_mapped", "total_mapped_file") + count_in(group, "shmem", "total_shmem");
+    least = std::min(least, Pool{*limit, allocated + in_files, allocated}.spare_for(own));
+  }
+  return least;
 }
 
 void return_large_blocks_at_once() {

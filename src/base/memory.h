@@ -23,6 +23,11 @@ MemoryUse memory_use(const std::filesystem::path& root = "/");
 // MemoryUse::allocated alone.
 uint64_t allocated_bytes(const std::filesystem::path& root = "/");
 
+// By how much this process may grow into memory that nobody uses, on the machine and in each limited cgroup. It is
+// negative if the process should shrink. Mapped files count as used, and some room is left for other processes to grow.
+// The rest is divided by what each has allocated, so it is enough for all who ask at the same moment.
+int64_t spare_memory_bytes(const std::filesystem::path& root = "/");
+
 // Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so it is for rare occasions.
 void release_free_memory();
 

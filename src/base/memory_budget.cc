@@ -58,7 +58,15 @@ uint64_t MemoryBudget::share_of(Use use) const {
   }
   for (size_t i = static_cast<size_t>(use) + 1; i < kUses; ++i)
     of_others += std::min(accounts_.at(i).held, floor(static_cast<Use>(i)));
-  return std::max(floor(use), limit_ - std::min(limit_, of_others));
+  if (use != Use::kLabels) return std::max(floor(use), limit_ - std::min(limit_, of_others));
+  return limit_ + loan_ - std::min(limit_ + loan_, of_others);
+}
+
+uint64_t MemoryBudget::lent_to_labels() const { return std::min(loan_, account(Use::kLabels).held); }
+
+void MemoryBudget::set_loan(uint64_t bytes) {
+  const std::scoped_lock lock{mutex_};
+  loan_ = bytes;
 }
 
 uint64_t MemoryBudget::held(Use use) const {
@@ -80,7 +88,8 @@ bool MemoryBudget::try_take(Use use, uint64_t bytes) {
   if (wanted > share) return false;
   uint64_t total = base_ + bytes;
   for (const Account& one : accounts_) total += one.held;
-  if (total > limit_ && wanted > floor(use)) {
+  const uint64_t lent = use == Use::kLabels ? loan_ : lent_to_labels();
+  if (total > limit_ + lent && wanted > floor(use)) {
     account(use).demand = std::max(account(use).demand, std::min(share, wanted + limit_ / kStepsOfDemand));
     return false;
   }
@@ -98,7 +107,7 @@ bool MemoryBudget::try_overdraw(Use use, uint64_t bytes) {
     unused_floors += floor(one) - std::min(floor(one), held);
   }
   total += unused_floors;
-  if (total <= limit_) return add(use, bytes), true;
+  if (total <= limit_ + lent_to_labels()) return add(use, bytes), true;
   if (total - account(Use::kLabels).held <= limit_)
     account(use).demand = std::max(account(use).demand, account(use).held + bytes + unused_floors);
   return false;

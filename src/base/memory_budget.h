@@ -18,6 +18,8 @@ namespace kestrel {
 // floor. A use has a right to all that the base and the uses before it leave, which is its *share*. If a later use
 // stands in the way, the charge is refused, and the later one's share shrinks. Whoever holds more than a share must
 // give the rest up. The one exception is try_overdraw().
+//
+// Labels can be given up at any moment, so they alone may also use a *loan*: memory beyond the limit that is free now.
 class MemoryBudget {
  public:
   // The first comes first.
@@ -59,6 +61,7 @@ class MemoryBudget {
 
   // Call it often, as it also lets the peaks age. `evictable` is the part of the base that the kernel can take back.
   void set_base(uint64_t bytes, Instant now, uint64_t evictable = 0);
+  void set_loan(uint64_t bytes);
 
   // These are for holders that cannot keep a Charge.
   bool try_take(Use use, uint64_t bytes);
@@ -78,6 +81,7 @@ class MemoryBudget {
 
   // The caller of these holds the mutex.
   uint64_t share_of(Use use) const;
+  uint64_t lent_to_labels() const;
   void add(Use use, uint64_t bytes);
   Account& account(Use use) { return accounts_.at(static_cast<size_t>(use)); }
   const Account& account(Use use) const { return accounts_.at(static_cast<size_t>(use)); }
@@ -86,6 +90,7 @@ class MemoryBudget {
   mutable std::mutex mutex_;
   uint64_t base_ = 0;
   uint64_t evictable_ = 0;
+  uint64_t loan_ = 0;
   RecentPeak base_peak_{kBaseRemembered};
   std::array<Account, kUses> accounts_;
 };

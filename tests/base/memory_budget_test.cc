@@ -60,7 +60,19 @@ TEST_F(Budget, AFullNodeStillServesEachKindOfCall) {
   EXPECT_FALSE(requests.try_set(201) || metrics.try_set(201) || labels.try_set(1));
 }
 
-// Two holders of each use come and go, while the base wanders and time passes.
+TEST_F(Budget, OnlyLabelsHaveTheLoan) {
+  pass(1s, 2000);
+  budget->set_loan(500);
+  EXPECT_FALSE(labels.try_set(1501) || metrics.try_set(1001));
+  ASSERT_TRUE(labels.try_set(1500));
+  labels.set(500);
+  EXPECT_TRUE(metrics.try_set(1000)) << "labels that are within the loan stand in nobody's way";
+  EXPECT_EQ(budget->share(kLabels), 500);
+  budget->set_loan(0);
+  EXPECT_EQ(budget->share(kLabels), 0);
+}
+
+// Two holders of each use come and go, while the base and the loan wander and time passes.
 class RandomHolders {
  public:
   explicit RandomHolders(uint64_t seed) : random_(seed) {
@@ -72,6 +84,7 @@ class RandomHolders {
     if (random_.chance(0.1)) {
       base_ = random_.below(random_.chance(0.05) ? kLimit * 5 / 4 : kLimit / 2);
       budget_->set_base(base_, now_ += std::chrono::seconds{random_.below(60)});
+      budget_->set_loan(loan_ = random_.chance(0.5) ? 0 : random_.below(kLimit / 2));
     }
     const size_t holder = random_.below(charges_.size());
     const uint64_t bytes = random_.chance(0.4) ? 0 : random_.below(kLimit >> random_.below(7));
@@ -106,7 +119,8 @@ class RandomHolders {
       ASSERT_TRUE(charges_[holder].try_set(bytes));
       ++granted_once_others_gave_way;
     }
-    ASSERT_TRUE(base_ + held() <= kLimit || wanted <= budget_->floor(use));
+    ASSERT_TRUE(base_ + held() <= kLimit + (use == kLabels ? loan_ : std::min(loan_, held(kLabels))) ||
+                wanted <= budget_->floor(use));
   }
 
   // Each later use that is over its share gives all up.
@@ -121,6 +135,7 @@ class RandomHolders {
   const std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kLimit);
   std::deque<MemoryBudget::Charge> charges_;
   uint64_t base_ = 0;
+  uint64_t loan_ = 0;
   Instant now_;
 };
 

@@ -1,8 +1,10 @@
 #include "base/memory.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <cmath>
 #include <fstream>
 #include <map>
 
@@ -56,6 +58,53 @@ TEST(MemoryUse, LeavesToOthersInTheGroupWhatTheyHaveAllocated) {
   EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "3000"}, {"memory/memory.stat", "total_rss 500"}},
                       limit),
             2500);
+}
+
+// A machine of 64,000 KiB, on which this process has allocated 8,000.
+class SpareMemory : public testing::Test {
+ protected:
+  SpareMemory() {
+    write("proc/self/status", "RssAnon: 8000 kB");
+    set_machine(8000, 0);
+  }
+
+  void write(const std::string& name, const std::string& text) const {
+    std::filesystem::create_directories((root_ / name).parent_path());
+    std::ofstream{root_ / name} << text << '\n';
+  }
+  void set_machine(int allocated, int mapped) const {
+    write("proc/meminfo", fmt::format("MemTotal: 64000 kB\nMemAvailable: {} kB\nAnonPages: {} kB\nMapped: {} kB",
+                                      64'000 - allocated, allocated, mapped));
+  }
+  int64_t spare_kib() const { return std::lround(static_cast<double>(spare_memory_bytes(root_.path())) / 1024); }
+
+ private:
+  const test::TempDir root_;
+};
+
+TEST_F(SpareMemory, IsAllButASixteenthForALoneProcessLessWhatIsMapped) {
+  EXPECT_EQ(spare_kib(), 60'000 - 8000);
+  set_machine(8000, 30'000);
+  EXPECT_EQ(spare_kib(), 30'000 - 8000);
+}
+
+TEST_F(SpareMemory, IsDividedBetweenProcessesAndLeavesThemRoomToGrow) {
+  set_machine(32'000, 0);
+  EXPECT_EQ(spare_kib(), (60'000 - 32'000 - 24'000 / 4) / 4);
+  set_machine(56'000, 6000);
+  EXPECT_EQ(spare_kib(), -2000);
+}
+
+TEST_F(SpareMemory, ObeysEachLimitedGroupOfEitherVersion) {
+  write("proc/self/cgroup", "0::/a/b");
+  write("sys/fs/cgroup/a/memory.max", "16384000");
+  write("sys/fs/cgroup/a/memory.stat", "anon 8192000\nfile 8000000\nshmem 1024000\nfile_mapped 2048000");
+  EXPECT_EQ(spare_kib(), 15'000 - 11'000);
+  write("proc/self/cgroup", "4:memory:/a");
+  write("sys/fs/cgroup/memory/a/memory.limit_in_bytes", "16384000");
+  write("sys/fs/cgroup/memory/a/memory.stat",
+        "shmem 0\ntotal_rss 8192000\ntotal_shmem 1024000\ntotal_mapped_file 1024000");
+  EXPECT_EQ(spare_kib(), 15'000 - 10'000);
 }
 
 TEST(MemoryUse, CountsWhatTheProcessFills) {

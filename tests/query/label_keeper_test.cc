@@ -140,6 +140,14 @@ TEST(MemoryAccount, TheBaseHasThePagesAndAllThatIsNotCharged) {
   EXPECT_THAT(account.base(10'000, 200), is_a_little_over(20'000 + 200 * kOwnBytes)) << "regions are on their way";
 }
 
+TEST(MemoryAccount, TheLoanIsWhatIsSpareBeyondTheLimit) {
+  const MemoryAccount account{.limit = 60'000, .pages = 20'000, .own = 30'000};
+  EXPECT_EQ(account.loan(25'000, 160'000), 15'000);
+  EXPECT_EQ(account.loan(5000, 160'000), 0);
+  EXPECT_EQ(account.loan(-60'000, 160'000), 0);
+  EXPECT_EQ(account.loan(25'000, 72'000), 7500) << "its pages are not in memory yet";
+}
+
 // These sizes were measured on a continent of 20 M segments under live traffic.
 TEST(MemoryAccount, ANodeOfTheAdvisedSizeHasRoomForASlotOfItsWholeMap) {
   constexpr uint64_t kMiB = 1 << 20, kSegments = 20'200'000, kBytesOfSlot = 90;

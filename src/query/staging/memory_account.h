@@ -33,10 +33,17 @@ struct MemoryAccount {
     const uint64_t step = limit / 128 + 1;
     return (bytes / step + 2) * step + kProgramBytes;
   }
+  // Returns what labels may borrow beyond the limit, given spare_memory_bytes() and usable_memory_bytes(). Pages count
+  // even if they are not in memory, or are charged to another cgroup.
+  uint64_t loan(int64_t spare, uint64_t usable) const {
+    const int64_t room =
+        std::min(static_cast<int64_t>(own + pages) + spare, static_cast<int64_t>(usable - usable / 16));
+    return std::max<int64_t>(0, room - static_cast<int64_t>(limit));
+  }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
   uint64_t rest() const { return own - std::min(own, costs + labels + idle); }
 
-  // The limit applies to the sum of `pages` and `own`.
+  // The limit applies to the sum of `pages` and `own`. In what the stager reports, it includes the loan.
   uint64_t limit = 0;
   // These are the pages of the maps that the node's regions need. The kernel can evict those, but calls then wait for
   // the disk.

@@ -72,6 +72,7 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
       feed_(feed),
       shelf_(shelf),
       threads_(threads),
+      usable_bytes_(usable_memory_bytes()),
       budget_(std::move(budget)),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
@@ -134,15 +135,18 @@ MemoryAccount Stager::measure() {
   // What is taken or freed while the kernel is asked must not pass for a part of the base.
   const uint64_t charged_before = charged_to_calls();
   const Heap::Use costs = Heap::use_by(Heap::Kind::kCosts), labels = Heap::use_by(Heap::Kind::kLabels);
-  const MemoryAccount account{.limit = budget_->limit(),
-                              .pages = page_bytes_for(maps_, holdings),
-                              .own = allocated_bytes(),
-                              .costs = costs.taken,
-                              .labels = labels.taken,
-                              .idle = costs.idle + labels.idle};
+  MemoryAccount account{.limit = budget_->limit(),
+                        .pages = page_bytes_for(maps_, holdings),
+                        .own = allocated_bytes(),
+                        .costs = costs.taken,
+                        .labels = labels.taken,
+                        .idle = costs.idle + labels.idle};
   const uint64_t charged =
       std::max(charged_before, charged_to_calls()) + labels_.note_heaps(labels.taken + labels.idle);
   budget_->set_base(account.base(charged, held_segments_), BootClock::now(), account.pages);
+  const uint64_t loan = account.limit < usable_bytes_ ? account.loan(spare_memory_bytes(), usable_bytes_) : 0;
+  budget_->set_loan(loan);
+  account.limit += loan;
   return account;
 }
 

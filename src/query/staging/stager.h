@@ -62,6 +62,7 @@ class Stager {
   const snapshot::Feed& feed_;
   Shelf& shelf_;
   const int threads_;
+  const uint64_t usable_bytes_;
   const std::shared_ptr<MemoryBudget> budget_;
   const std::function<void()> on_progress_;
   const std::function<void(SnapshotId)> on_failure_;
