@@ -282,15 +282,24 @@ std::optional<Coordinate> TrailMemory::place_set_aside_in(std::string_view hint)
   return mark == std::string_view::npos ? std::nullopt : place_in(hint.substr(mark + 1));
 }
 
-// Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment.
+// Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment. The
+// first three read only what comes with the segment's own road, and load all that tells whether it can be cut.
 [[gnu::flatten]] void TrailMemory::load_ahead(const map::Map& map, std::span<const TrailMemory* const> memories) {
   boost::container::small_vector<SegmentId, 128> segments;
-  for (const TrailMemory* memory : memories) {
-    for (const Whereabouts& one : memory->places_) {
-      const SegmentId id = one.position.segment;
-      if (is_in_whole_region(map, id) || can_be_cut(map, memory->place(), one.position)) segments.push_back(id);
+  const auto list_segments = [&](const auto& belongs) {
+    segments.clear();
+    for (const TrailMemory* memory : memories) {
+      for (const Whereabouts& one : memory->places_) {
+        if (belongs(memory->place(), one.position)) segments.push_back(one.position.segment);
+      }
     }
-  }
+  };
+  bool are_all_in_whole_regions = true;
+  list_segments([&](Coordinate, map::Position at) {
+    if (is_in_whole_region(map, at.segment)) return true;
+    are_all_in_whole_regions = false;
+    return map::has_road_of(map, at.segment);
+  });
   map::Loads loads;
   const auto round = [&](const auto& add) {
     for (const SegmentId id : segments) add(id, map.segment(id));
@@ -317,6 +326,8 @@ std::optional<Coordinate> TrailMemory::place_set_aside_in(std::string_view hint)
     add_leaving(segment.head);
     loads.add(map.points(segment.road).data());
   });
+  if (!are_all_in_whole_regions)
+    list_segments([&](Coordinate fix, map::Position at) { return can_be_cut(map, fix, at); });
   round([&](SegmentId, const map::Segment& segment) {
     for (const SegmentId next : map.leaving(segment.head)) loads.add(&map.road(map.segment(next).road));
   });

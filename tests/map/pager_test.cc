@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/clock.h"
+#include "base/random.h"
 #include "map/paging/index.h"
 #include "map/placing/snap.h"
 #include "support/map_in_parts.h"
@@ -67,6 +68,35 @@ TEST(Pager, LetsGoOfARegionThatHasLeftThoughTripsStillEndThere) {
   map.pager()->hold_only(map, {});
   EXPECT_FALSE(map.pager()->has(map, place));
   EXPECT_TRUE(map.pager()->ask(map, place));
+}
+
+// The oracle is a pager that has the same regions, and has never been asked.
+TEST(Pager, SaysTheSameOfAPlaceWhateverItHasHeldAndBeenAskedBefore) {
+  const Map map = in_parts(strip());
+  Random random{1};
+  std::array<int, 2> answers{};
+  for (int round = 0; round < 8; ++round) {
+    const Map fresh = in_parts(strip());
+    const std::array held{RegionId{random.below(map.regions().size())}, RegionId{random.below(map.regions().size())}};
+    const auto for_each_place = [&](const auto& visit) {
+      for (size_t point = 0; point < strip().arrays().points.size(); point += 499) {
+        for (const Pager::Reach reach : {Pager::Reach::kUsualRadius, Pager::Reach::kMove})
+          visit(strip().arrays().points[point], reach);
+      }
+    };
+    map.pager()->hold_only(map, held);
+    for (const RegionId region : held) {
+      for_each_place([&](Coordinate place, Pager::Reach reach) { map.pager()->has(map, place, reach); });
+      map.pager()->load(map, region);
+      fresh.pager()->load(fresh, region);
+    }
+    for_each_place([&](Coordinate place, Pager::Reach reach) {
+      const bool has = fresh.pager()->has(fresh, place, reach);
+      ASSERT_EQ(map.pager()->has(map, place, reach), has) << "round " << round;
+      ++answers[int{has}];
+    });
+  }
+  EXPECT_GT(std::ranges::min(answers), 100);
 }
 
 TEST(Pager, HasAllOnlyWhileEveryRegionIsLoaded) {

@@ -71,7 +71,8 @@ class PagedFile {
   // Has these pages fetched in the background and kept, in place of those that were held before.
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
-  bool holds(uint32_t page) const { return pages_[page].is_held && has(page); }
+  bool is_held(uint32_t page) const { return pages_[page].is_held; }
+  bool holds(uint32_t page) const { return is_held(page) && has(page); }
   // Unless pages are mapped from a whole store, drops each page that is not held, was never waited for by a touch, and
   // was not asked for since the last sweep.
   void sweep();

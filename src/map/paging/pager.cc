@@ -40,6 +40,7 @@ Map::Findings findings_in(const pb::Index& index) {
 Pager::Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source)
     : index_(std::make_unique<pb::Index>(std::move(index))),
       page_regions_(index_->page_hashes_size()),
+      known_patches_(index_->patches_size()),
       file_(index_->file_bytes(), index_->page_bytes(), {index_->page_hashes().begin(), index_->page_hashes().end()},
             std::move(store), [this, source = std::move(source)](PagedFile::Fetch fetch) {
               if (const uint32_t noted = page_regions_[fetch.extent.offset / index_->page_bytes()])
@@ -96,12 +97,7 @@ void Pager::for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns,
   }
 }
 
-bool Pager::holds_around(const Map& map, Coordinate place, Reach reach) {
-  const RegionId region = map.region_grid().at(place);
-  return (region.valid() && is_loaded_[region.value]) || check_around(map, place, reach, Check::kHeld);
-}
-
-bool Pager::check_around(const Map& map, Coordinate place, Reach reach, Check check) {
+void Pager::for_each_patch_around(const Map& map, Coordinate place, Reach reach, const auto& visit) const {
   const IdRange<SegmentId> own = map.segments_of(map.profile());
   const uint32_t block = Block::key_at(place);
   bool has_road = false;
@@ -112,10 +108,23 @@ bool Pager::check_around(const Map& map, Coordinate place, Reach reach, Check ch
   const double block_width_m = kBlockM * std::cos(place.lat() * std::numbers::pi / 180);
   const auto rows = static_cast<uint32_t>(std::ceil(reach_m / kBlockM));
   const auto columns = static_cast<uint32_t>(std::min<double>(std::ceil(reach_m / block_width_m), kMostColumns));
+  for_each_patch_near(block, rows, columns, own, visit);
+}
+
+// A region's loading ends within an era, so that is looked at before what is known.
+bool Pager::holds_around(const Map& map, Coordinate place, Reach reach, BlockSet::Key key) {
+  Holding least = Holding::kThere;
+  if (const RegionId region = map.region_grid().at(place); !region.valid() || !is_loaded_[region.value]) {
+    if (far_blocks_.has(key)) return false;
+    for_each_patch_around(map, place, reach, [&](uint32_t patch) { least = std::min(least, holding_of(patch)); });
+  }
+  if (least != Holding::kComing) (least == Holding::kThere ? ready_blocks_ : far_blocks_).add(key);
+  return least == Holding::kThere;
+}
+
+bool Pager::ask_around(const Map& map, Coordinate place, Reach reach) {
   bool is_there = true;
-  for_each_patch_near(block, rows, columns, own, [&](uint32_t patch) {
-    if (is_there || check == Check::kAsk) is_there &= check_patch(patch, check);
-  });
+  for_each_patch_around(map, place, reach, [&](uint32_t patch) { is_there &= ask_for_patch(patch); });
   return is_there;
 }
 
@@ -125,7 +134,7 @@ bool Pager::ask(std::span<const SegmentId> segments) {
   for (const SegmentId segment : segments) {
     const uint32_t patch = segment.value / index_->patch_segments();
     if (std::exchange(last, patch) == patch || std::cmp_greater_equal(patch, index_->patches_size())) continue;
-    is_there &= check_patch(patch, Check::kAsk);
+    is_there &= ask_for_patch(patch);
   }
   return is_there;
 }
@@ -159,10 +168,22 @@ bool Pager::ask_for_bytes(std::span<const std::byte> bytes) {
   return is_there;
 }
 
-bool Pager::check_patch(uint32_t patch, Check check) {
-  bool is_there = true;
+Pager::Holding Pager::holding_of(uint32_t patch) {
+  const uint64_t era = uint64_t{file_.era()} + 1, known = known_patches_[patch];
+  if (known >> 8 == era) return static_cast<Holding>(known & 0xff);
+  Holding least = Holding::kThere;
   for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages())
-    is_there &= check == Check::kAsk ? file_.ask(page) : file_.holds(page);
+    least = std::min(least, !file_.is_held(page) ? Holding::kNotHeld : file_.has(page) ? least : Holding::kComing);
+  if (least != Holding::kComing)
+    known_patches_[patch].store(era << 8 | static_cast<uint8_t>(least), std::memory_order_release);
+  return least;
+}
+
+// Pages that stop being held count as used, so those that are held need no asking.
+bool Pager::ask_for_patch(uint32_t patch) {
+  if (holding_of(patch) == Holding::kThere) return true;
+  bool is_there = true;
+  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages()) is_there &= file_.ask(page);
   return is_there;
 }
 

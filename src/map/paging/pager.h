@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "map/map.h"
+#include "map/paging/block_set.h"
 #include "map/paging/paged_file.h"
 
 namespace kestrel::map {
@@ -39,18 +40,12 @@ class Pager {
   // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
   // Pages that are merely there do not count, or far calls would keep them in use for ever.
   bool has(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {
-    const uint32_t block = Block::key_at(place);
-    const uint32_t kind = uint32_t{static_cast<uint8_t>(map.profile())} << 2 | static_cast<uint8_t>(reach);
-    const uint64_t mark = uint64_t{file_.era() << 8 | kind} << 32 | block;
-    std::atomic<uint64_t>& known = ready_blocks_[Block::home_slot(block ^ kind << 26, ready_blocks_.size())];
-    if (known == mark) return true;
-    if (!holds_around(map, place, reach)) return false;
-    known.store(mark, std::memory_order_release);
-    return true;
+    const BlockSet::Key key = key_of(map, place, reach);
+    return ready_blocks_.has(key) || holds_around(map, place, reach, key);
   }
   // These are alike, but have what is missing fetched, once: ask again while it is still wanted. They never block.
   bool ask(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {
-    return has(map, place, reach) || check_around(map, place, reach, Check::kAsk);
+    return has(map, place, reach) || ask_around(map, place, reach);
   }
   bool ask(std::span<const SegmentId> segments);
   // Only for Map::segment of it and of the next.
@@ -73,10 +68,19 @@ class Pager {
   Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source);
 
   void note_regions_of_pages(const Map& map);
-  enum class Check : uint8_t { kHeld, kAsk };
-  bool holds_around(const Map& map, Coordinate place, Reach reach);
-  bool check_around(const Map& map, Coordinate place, Reach reach, Check check);
-  bool check_patch(uint32_t patch, Check check);
+  // What can be said of some pages. Within one era of the file, only kComing changes.
+  enum class Holding : uint8_t { kNotHeld, kComing, kThere };
+  BlockSet::Key key_of(const Map& map, Coordinate place, Reach reach) const {
+    static_assert(kProfiles.size() << 2 <= BlockSet::kKinds);
+    const uint32_t kind = uint32_t{static_cast<uint8_t>(map.profile())} << 2 | static_cast<uint8_t>(reach);
+    return {Block::key_at(place), kind, file_.era()};
+  }
+  // Notes what it finds under the key, unless that may change.
+  bool holds_around(const Map& map, Coordinate place, Reach reach, BlockSet::Key key);
+  bool ask_around(const Map& map, Coordinate place, Reach reach);
+  void for_each_patch_around(const Map& map, Coordinate place, Reach reach, const auto& visit) const;
+  Holding holding_of(uint32_t patch);
+  bool ask_for_patch(uint32_t patch);
   bool ask_for_bytes(std::span<const std::byte> bytes);
   // Of those that have any of these segments.
   void for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns, IdRange<SegmentId> among,
@@ -91,8 +95,11 @@ class Pager {
   std::vector<std::atomic<uint32_t>> page_regions_;
   // A block's key, and a patch that touches it. Ascending.
   std::vector<std::pair<uint32_t, uint32_t>> patches_by_block_;
-  // Blocks that were ready when they were asked for, each under the file's era then.
-  std::array<std::atomic<uint64_t>, 1 << 14> ready_blocks_{};
+  // These blocks were ready, or not held, when they were asked for.
+  BlockSet ready_blocks_;
+  BlockSet far_blocks_;
+  // For each patch, this has the era in which it was last found to be there or not held, and which of the two.
+  std::vector<std::atomic<uint64_t>> known_patches_;
   // Ascending.
   std::vector<uint32_t> copies_;
   // For each region, whether it has been held ever since it was loaded.
