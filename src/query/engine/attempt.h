@@ -3,6 +3,7 @@
 #include "query/engine/context.h"
 #include "query/engine/jobs.h"
 #include "query/metrics/metric_call.h"
+#include "query/place/by_region.h"
 #include "query/regions/far_points.h"
 
 namespace kestrel::query {
@@ -21,7 +22,9 @@ class Attempt {
       : staged_(std::move(staged)),
         request_(&request),
         tools_(tools.for_call(context.origin())),
-        deadline_(context.deadline) {}
+        deadline_(context.deadline),
+        is_piece_(std::is_same_v<In, v1::PlaceRequest> && context.headers != nullptr &&
+                  context.headers->find(Origin::kHeader)) {}
 
   SnapshotId snapshot() const { return staged_->id(); }
   Instant deadline() const { return deadline_; }
@@ -50,6 +53,12 @@ class Attempt {
   net::Task<Result<Result<Out>>> solve() {
     using Solved = Result<Result<Out>>;
     if (!job_ && !under_metric_ && !is_placeable(*request_, *staged_)) {
+      if constexpr (std::is_same_v<In, v1::PlaceRequest>) {
+        if (!is_piece_) {
+          std::optional<Result<Out>> joined = co_await place_by_region(*request_, *staged_, tools_, deadline_);
+          if (joined) co_return Solved{tl::in_place, std::move(*joined)};
+        }
+      }
       hinted_ = std::make_unique<In>(*request_);
       request_ = hinted_.get();
       const Result<> has_roads = co_await make_placeable(*hinted_, *staged_, tools_, deadline_);
@@ -87,6 +96,8 @@ class Attempt {
   const In* request_;
   JobTools tools_;
   Instant deadline_;
+  // A Place that is a piece of another node's is not divided again, so none goes round in a circle.
+  bool is_piece_;
   // What has been done so far. They are on the heap, as few calls have to wait.
   std::unique_ptr<OwnJob> job_;
   std::unique_ptr<OwnMetricCall> under_metric_;

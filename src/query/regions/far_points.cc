@@ -29,8 +29,8 @@ class FarPoints {
 
   void add(v1::Point& point, Role role) {
     if (RoadsNeeded::are_there(map_, point)) return;
-    const RegionId region = client::is_sound(point) ? map_.region_grid().at(client::pin_of(point).place) : RegionId{};
-    if (!region.valid() || staged_.holds(region)) return need_roads_.push_back(&point);
+    const RegionId region = lacking_region_at(point, map_, staged_);
+    if (!region.valid()) return need_roads_.push_back(&point);
     by_region_[region].push_back({&point, role});
   }
 
@@ -153,6 +153,11 @@ bool has_roads_to_carry(const v1::NavigateRequest& request, const Staged& staged
 }
 
 }  // namespace
+
+RegionId lacking_region_at(const v1::Point& point, const map::Map& map, const Staged& staged) {
+  const RegionId region = client::is_sound(point) ? map.region_grid().at(client::place_of(point)) : RegionId{};
+  return region.valid() && !staged.holds(region) ? region : RegionId{};
+}
 
 bool is_placeable(const v1::NavigateRequest& request, const Staged& staged) {
   return RoadsNeeded::are_there(staged.costs.map(), request) && can_move_points(request, staged) &&

@@ -10,6 +10,9 @@
 
 namespace kestrel::query {
 
+// Gives the region of a point on one profile's map. It is not valid if there is none, or if this node holds it.
+RegionId lacking_region_at(const v1::Point& point, const map::Map& map, const Staged& staged);
+
 // Whether the roads are there that the barriers may move a point to. If not, they have been asked for. Its points must
 // have their own roads, or hints from make_placeable.
 bool can_move_points(const auto& request, const Staged& staged) {
