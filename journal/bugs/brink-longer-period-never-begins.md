@@ -1,11 +1,13 @@
 # The longer period never begins under a high rate of probes
 
-Status: open. Found by a tester (a model), with real processes of 0.11.0, in 2 runs of 2.
+Status: fixed. Found by a tester (a model), with real processes of 0.11.0, in 2 runs of 2.
 
 **Seen.** With `--calm-period 15`, no fault and no order, snapshots stayed 5 s apart while 930,000 probes a second went into one ingest node's log. The log gave no reason. With the same probes spread over three logs, they were 15 s apart. At 660,000 a second in a log, one run of two lost the longer period.
 
-**Likely cause.** `ClosureWatch::look` reads one page of the logs twice a second, and orders lie there among the probes. A page spans 4 or 8 MiB of each log, so the looks gain little or nothing on 11 to 15 MB a second. While more is left to read, `may_have_news` is true, and `Publisher::is_round_due` ends the rest. This is from the code and the control. By the same sums a closure's early round is lost too, which was not run.
+**Cause.** `ClosureWatch::look` read one page of the logs twice a second, and orders lie there among the probes. A page spans 4 or 8 MiB of each log, so the looks gained little or nothing on 11 to 15 MB a second. While more was left to read, the leader took that for news, and ended its rest without a word. A closure's early round waited for the same looks. Every round's own search for orders, and every change of an override, read all the probes since the last snapshot too, mostly from the disk.
 
-**Why it stays.** No fix was tried.
+**Fix.** The index was there already: for each quarter of a second, a log counts the bytes of each region, to measure backlogs. A read now passes over the stretches that have nothing for it, so finding orders costs one page for each stretch that has one. A look that leaves more goes on at once. Every end of a rest is logged, each reason at most once a minute.
 
-**Test.** There is none. The simulated cluster really packs and matches its probes, and a minute at that rate is over 50 M of them. A test needs a smaller page, or entries that no owner reads.
+**Test.** `RareRegion.OneReadPassesAnyAmountOfOtherBatches` and its neighbour, and `Rest.TheLogSaysWhyOneEnds`.
+
+**Cost.** None was found. No format or protocol changes.

@@ -1,5 +1,7 @@
 // The leader of a large cluster rests between rounds, but keeps nothing waiting for that. All times are simulated.
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "client/methods.h"
 #include "cluster/methods.h"
@@ -142,6 +144,30 @@ TEST_P(Rest, ALostFeedShowsInTimeAndItsReturnIsNotKeptWaiting) {
   EXPECT_TRUE(comes_within(timers::kLostFeedRaisesAlertWithin - timers::kSpreadAllowance - 20s,
                            [&] { return cluster_.newest()->famine().places > 0; }));
   EXPECT_NEAR(snapshots_in(1min), 12, 1);
+}
+
+TEST_P(Rest, TheLogSaysWhyOneEnds) {
+  // The cluster puts the former logger back.
+  const auto lines = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", lines));
+  const SnapshotId before = cluster_.newest()->id();
+  ASSERT_TRUE(comes_within(20s, [&] { return cluster_.newest()->id() != before; }));
+  set_override(5, 1h);
+  world_.run_for(10s);
+  EXPECT_THAT(lines->last_formatted(), testing::Contains(testing::HasSubstr("comes early, as an order has come")));
+}
+
+// Seals then take longer than a round waits for them.
+TEST_P(Rest, ItComesBackWhileAZoneIsLostAndTheOtherOwnersAreSlow) {
+  std::vector<Machine*> voters;
+  while (voters.size() < 3) voters.push_back(&cluster_.add_voting_query_node());
+  calm_down();
+  for (Machine* lost : {cluster_.ingest[GetParam() % 3], cluster_.traffic[0], voters[0]}) lost->pause();
+  cluster_.jobs[cluster_.traffic[1]].delay = 2s;
+  world_.run_for(1min);
+  // Each period has an extra snapshot.
+  EXPECT_NEAR(snapshots_in(5min), 40, 2);
+  EXPECT_EQ(cluster_.degraded_reason(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rest, testing::Range<uint64_t>(1, 3));

@@ -41,33 +41,40 @@ bool ClosureWatch::take_early_round() {
   return true;
 }
 
-bool ClosureWatch::may_have_news() const { return quiet_at_ < scope_.now() - timers::kLookLasts; }
+std::string_view ClosureWatch::news() const {
+  if (!found_.empty()) return found_;
+  return looked_at_ < scope_.now() - timers::kLookLasts ? "a look for orders is late" : "";
+}
 
 net::Task<> ClosureWatch::run() {
-  while (true) {
-    co_await scope_.sleep(timers::kLookPeriod);
+  for (bool has_more = false;;) {
+    if (!std::exchange(has_more, false)) co_await scope_.sleep(timers::kLookPeriod);
     const SnapshotPtr newest = bulletin_.newest();
     if (leadership_.mandate() && newest && lacking_ != newest->id() &&
         (scope_.now() >= not_before_ || newest->rest() > 0s)) {
-      co_await look(newest);
+      has_more = co_await look(newest);
     }
   }
 }
 
 // A read that fails costs the early round, and the rest.
-net::Task<> ClosureWatch::look(SnapshotPtr newest) {
+net::Task<bool> ClosureWatch::look(SnapshotPtr newest) {
   if (skimmed_.id() != newest->id()) skimmed_ = newest->manifest;
   const Result<OrdersRead> read = co_await skim_orders(store_, skimmed_);
   const std::optional<Calendar::Bounds> now = calendar_.bounds();
   const Result<Calendar::Now> time = calendar_.now();
   const bool is_timed = now && time;
   if (is_timed) time_overrides(skimmed_, skimmed_.timeline(), *now, time->moment.stamp);
-  const bool is_quiet =
-      newest->rest() > 0s && is_timed && read && !read->more && says_the_same(skimmed_, newest->manifest);
-  quiet_at_ = is_quiet ? scope_.now() : Instant::min();
-  if (read && !std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides()))) {
+  found_ = !read                                        ? "a look for orders has failed"
+           : !is_timed                                  ? "this node does not know the time"
+           : newest->rest() == 0s                       ? "a round took nearly a whole period"
+           : !says_the_same(skimmed_, newest->manifest) ? "an order has come, or an override has started or ended"
+                                                        : "";
+  if (!read) co_return false;
+  if (!read->more) looked_at_ = scope_.now();
+  if (!std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides())))
     lacking_ = newest->id();
-  }
+  co_return read->more;
 }
 
 }  // namespace kestrel::snapshot

@@ -18,13 +18,14 @@ class ClosureWatch {
 
   // Whether to start a round now. It says so a few times in a row, and then once in two periods.
   bool take_early_round();
-  // Whether any order may have come since the newest snapshot, or any override may have come to its start or end. It
-  // looks for those only after a snapshot that allows a rest.
-  bool may_have_news() const;
+  // Why an order may have come since the newest snapshot, or an override may have come to its start or end. Empty if
+  // neither has. It looks for those only after a snapshot that allows a rest.
+  std::string_view news() const;
 
  private:
   net::Task<> run();
-  net::Task<> look(SnapshotPtr newest);
+  // Returns whether there is more to read.
+  net::Task<bool> look(SnapshotPtr newest);
 
   store::StoreClient& store_;
   const Bulletin& bulletin_;
@@ -35,8 +36,9 @@ class ClosureWatch {
   pb::Manifest skimmed_;
   // The snapshot that was last found to lack a closure.
   std::optional<SnapshotId> lacking_;
-  // When the newest was last found to lack nothing.
-  Instant quiet_at_ = Instant::min();
+  // What the last look found, and when one last read to the end.
+  std::string_view found_;
+  Instant looked_at_ = Instant::min();
   Instant not_before_ = Instant::min();
   net::Scope scope_;
 };

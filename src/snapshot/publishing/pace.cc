@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
@@ -12,10 +13,17 @@ namespace kestrel::snapshot {
 void Pace::note_trouble(std::string_view why, Instant now) {
   calm_from_ = now + kCalmFor;
   rest_ = 0s;
-  if (wanted_ == 0s || why.empty()) return;
-  if (const auto told = told_at_.find(why); told != told_at_.end() && now - told->second < 1min) return;
+  if (wanted_ > 0s && !why.empty() && may_tell(why, now)) spdlog::info("snapshots keep their short period, as {}", why);
+}
+
+void Pace::note_news(std::string_view why, Instant now) {
+  if (std::exchange(rest_, 0s) > 0s && may_tell(why, now)) spdlog::info("the next snapshot comes early, as {}", why);
+}
+
+bool Pace::may_tell(std::string_view why, Instant now) {
+  if (const auto told = told_at_.find(why); told != told_at_.end() && now - told->second < 1min) return false;
   told_at_[std::string{why}] = now;
-  spdlog::info("snapshots keep their short period, as {}", why);
+  return true;
 }
 
 void Pace::begin_round(pb::Manifest& manifest, Instant now) {

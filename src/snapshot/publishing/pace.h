@@ -19,8 +19,8 @@ class Pace {
   void aim_at(Duration calm_period, Duration period) { wanted_ = std::max<Duration>(calm_period - period, 0s); }
   // Ends the rest, and allows no other for a while. The log says why, if a rest is wanted.
   void note_trouble(std::string_view why, Instant now);
-  // Ends the rest, as there is something to publish.
-  void note_news() { rest_ = 0s; }
+  // Ends the rest, as there may be something to publish. The log says why, if there was one.
+  void note_news(std::string_view why, Instant now);
 
   // Enters the rest that may follow a new manifest, so that the other ingest nodes wait for that long too.
   void begin_round(pb::Manifest& manifest, Instant now);
@@ -29,6 +29,9 @@ class Pace {
  private:
   // Recovery is over by then.
   static constexpr Duration kCalmFor = timers::kRecoveredWithin;
+
+  // Each reason is logged at most once a minute.
+  bool may_tell(std::string_view why, Instant now);
 
   Duration wanted_{0};
   Duration rest_{0};

@@ -132,7 +132,10 @@ net::Task<> Publisher::run() {
     levels_.observe(*views_.view(), scope_.now());
     if (!mandate || views_.view()->empty()) {
       stand_down();
-    } else if (is_round_due(*mandate) || (scope_.now() - last_commit_ >= kLeastGap && closures_.take_early_round())) {
+    } else if (is_round_due(*mandate)) {
+      co_await publish_on_schedule(*mandate);
+    } else if (scope_.now() - last_commit_ >= kLeastGap && closures_.take_early_round()) {
+      pace_.note_news("a road is to be closed", scope_.now());
       co_await publish_on_schedule(*mandate);
     } else if (extras_left_ > 0 && scope_.now() - last_commit_ >= kLeastGap && is_extra_due()) {
       --extras_left_;
@@ -163,11 +166,16 @@ bool Publisher::is_round_due(const cluster::Mandate& mandate) {
     pace_.note_trouble("a seal is very late", now);
     return true;
   }
+  if (now >= next_round_ + pace_.rest()) return true;
   const std::set<std::string> drained{newest->manifest.drained().begin(), newest->manifest.drained().end()};
-  const bool is_due = now >= next_round_ + pace_.rest() || closures_.may_have_news() ||
-                      cluster::with_drains(drained, mandate.drains) != drained;
-  if (!is_due) rested_at_ = now;
-  return is_due;
+  const std::string_view news =
+      cluster::with_drains(drained, mandate.drains) != drained ? "a drain has begun or ended" : closures_.news();
+  if (!news.empty()) {
+    pace_.note_news(news, now);
+    return true;
+  }
+  rested_at_ = now;
+  return false;
 }
 
 // Owners that are only slow would be slower still with no rest. Their seals need not wait for its end, as an extra
@@ -199,6 +207,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   if (note_manifests(*accepted)) {
     // The seals that this node has ordered may cover more than that leader's, and yet have older overrides.
     stand_down();
+    pace_.note_trouble("the leader is new", scope_.now());
     if (kind == Kind::kExtra) co_return error(Code::kAborted, "another leader has published");
   }
   if (basis->last_term() > mandate.term) co_return error(Code::kAborted, "a leader with a later term has published");
@@ -233,7 +242,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
     co_return error(Code::kAborted, "the map is being switched");
   }
   // Once this snapshot lists an order, no look finds it to be news. Yet only a regular round has it sealed.
-  if (!says_the_same(without_news, manifest)) pace_.note_news();
+  if (!says_the_same(without_news, manifest)) pace_.note_news("an order came with the late seals", scope_.now());
   manifest.set_rest_ms(to_ms(pace_.rest()));
   co_return co_await commit_seals(round, manifest);
 }

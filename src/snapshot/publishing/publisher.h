@@ -49,7 +49,7 @@ class Publisher {
   void hurry() {
     scope_.post([this] {
       next_round_ = scope_.now();
-      pace_.note_news();
+      pace_.note_news("the voters have changed", scope_.now());
     });
   }
   // Adds what the election and the controller need: the highest term in the store, and the verdicts on owners.

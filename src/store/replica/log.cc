@@ -88,6 +88,14 @@ net::Task<Log::Page> Log::read(Position after, Position limit, size_t max_bytes)
   co_return page;
 }
 
+Position Log::pass_over(Position after, Position limit, const std::function<bool(const Stretch&)>& needs) const {
+  if (after < floor_) return after;  // Only a read tells the reader that it has missed entries.
+  auto stretch = std::ranges::upper_bound(stretches_, after, {}, &Stretch::last);
+  for (; after < limit && stretch != stretches_.end() && !needs(*stretch); ++stretch)
+    after = std::min(stretch->last, limit);
+  return after;
+}
+
 void Log::shrink_cache(uint64_t max_bytes) {
   while (!cache_.empty()) {
     const Position oldest = cache_.front()->position();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "store/entry.h"
@@ -55,6 +56,9 @@ class Log {
 
   // Starts at `after` or the floor, whichever is higher, and stops at `limit` or when it has enough.
   net::Task<Page> read(Position after, Position limit, size_t max_bytes);
+
+  // How far a reader at `after` can go, up to `limit`, without reading anything, as it `needs` none of the stretches.
+  Position pass_over(Position after, Position limit, const std::function<bool(const Stretch&)>& needs) const;
 
   // Only the newest entries stay in memory, and those not yet synced.
   void shrink_cache(uint64_t max_bytes);

@@ -26,6 +26,13 @@ void for_each_selected(const Entry& entry, const pb::Cursor& cursor, Visit visit
   for (size_t index = 0; index < entry.part_count(); ++index) visit(entry.part(index).bytes);
 }
 
+// Orders have a region above all those of probes, so a reader of orders needs only the stretches that have one.
+bool may_select(const Log::Stretch& stretch, const pb::Cursor& cursor) {
+  const pb::Selection& selection = cursor.selection();
+  if (stretch.map.value == selection.map()) return stretch.region_bytes.ids().contains(RegionId{cursor.region()});
+  return selection.all_of_other_maps() || !selection.overlaps().empty();
+}
+
 // Copies the cursor's parts after `from` into the reply, and returns how far it got.
 Position copy_parts(const Log::Page& page, Receipt from, const pb::Cursor& cursor, pb::RegionRead& read,
                     std::string& data) {
@@ -131,6 +138,11 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
                             pb::ReadReply& reply) {
   std::vector<int> order(cursors.size());
   std::iota(order.begin(), order.end(), 0);
+  for (const int index : order) {
+    const auto needs = [&](const Log::Stretch& stretch) { return may_select(stretch, request.cursors(index)); };
+    const Position from = cursors[index].of(limit.writer);
+    cursors[index].extend(Receipt{limit.writer, logs_.of(limit.writer).pass_over(from, limit.position, needs)});
+  }
   std::ranges::sort(order, {}, [&](int index) { return cursors[index].of(limit.writer); });
 
   Log::Page page;

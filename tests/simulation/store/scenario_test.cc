@@ -125,9 +125,10 @@ TEST_F(StoreStory, ABatchThatOneRegionHasReadReachesTheOtherThoughItsWriterLostI
   machine(kA).start();
   wait(5s);
   client_.emplace(cluster_->operator_machine(), cluster_->urls({kA}));
-  const RegionRead from_disk = read(kSouth);
-  ASSERT_TRUE(from_disk.more);
-  EXPECT_EQ(read({{kSouth, from_disk.coverage}}).front().items.size(), 1);
+  const RegionRead first = read(kSouth);
+  const RegionRead rest = read({{kSouth, first.coverage}}).front();
+  EXPECT_EQ(first.items.size() + rest.items.size(), 1);
+  EXPECT_FALSE(rest.more);
 }
 
 TEST_F(StoreStory, OneIdHasOneMeaningAndCoverageNeverFalls) {
