@@ -19,6 +19,7 @@ struct Options {
   size_t calls = 10'000;
   int turns = 3;
   bool is_in_parts = false;
+  bool lacks_labels = false;
   size_t sorted = 1;
   std::vector<std::string> only;
 };
@@ -116,7 +117,7 @@ int run(const Options& options) {
   const map::Map whole = map::Map::open(options.map);
   const map::Map map = options.is_in_parts ? nearly_all_of(whole) : whole;
   query::Shelf shelf;
-  const query::StagedPtr staged = stage(map, options.seed);
+  const query::StagedPtr staged = stage(map, options.seed, !options.lacks_labels);
   shelf.put(staged);
   shelf.set_in_service(1);
 
@@ -158,6 +159,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--sorted", options.sorted, "Sort so many calls at a time by their pickups")
       ->check(CLI::PositiveNumber);
   app.add_flag("--in-parts", options.is_in_parts, "Read the map as a node does that lacks a region");
+  app.add_flag("--no-labels", options.lacks_labels, "Search as a node does that has just started");
   app.add_option("--only", options.only, "Any of via_us, distances_us, hints_us, plain_us and fix_us");
 }
 

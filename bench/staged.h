@@ -9,8 +9,8 @@
 
 namespace kestrel::bench {
 
-// One snapshot as a query node holds it, with labels and lengths for every region.
-inline query::StagedPtr stage(const map::Map& map, uint64_t seed) {
+// One snapshot as a query node holds it, with labels and lengths for every region or for none.
+inline query::StagedPtr stage(const map::Map& map, uint64_t seed, bool with_labels = true) {
   const IdVector<SegmentId, map::Speed> speeds = Workload{map, seed}.speeds(0);
   const auto snapshot = std::make_shared<snapshot::Snapshot>();
   snapshot->manifest.set_id(1);
@@ -22,7 +22,7 @@ inline query::StagedPtr stage(const map::Map& map, uint64_t seed) {
     const auto layout = std::make_shared<const overlay::RegionLayout>(map, region);
     const auto costs = customize(layout, std::span{&speeds[segments.first], segments.size()});
     staged.costs.regions.add(costs);
-    staged.costs.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(layout), costs));
+    staged.costs.labels.add(with_labels ? make_labels(std::make_shared<overlay::LabelLayout>(layout), costs) : nullptr);
     borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*costs)));
     snapshot->freshness.add({BootClock::now(), BootClock::now()});
     std::set<Square> squares;

@@ -1,5 +1,7 @@
 #include "overlay/search.h"
 
+#include <ranges>
+
 #include "map/path.h"
 #include "overlay/labels/label_trips.h"
 #include "overlay/search/descent.h"
@@ -62,6 +64,7 @@ bool start_in_one_block(const RegionLabels& labels, const End& source, const End
 
 // Climbs to the border of the positions' region.
 const Step& climb_region(const Costs& costs, std::span<const map::Position> positions, Boundary by, Arena& arena) {
+  KESTREL_CHECK(!positions.empty());
   arena.clear();
   const End end{positions};
   const std::shared_ptr<const RegionCosts>& region = costs.regions[region_of(costs, end)];
@@ -70,6 +73,22 @@ const Step& climb_region(const Costs& costs, std::span<const map::Position> posi
   plan_climbs(costs, {&step, 1}, std::numeric_limits<uint32_t>::max(), arena);
   step->run(arena, kNoLimit);
   return *step;
+}
+
+Boundary boundary_for(Direction direction) { return direction == Direction::kFromSource ? kExits : kEntries; }
+
+Label label_of(const Step& step, Direction direction) {
+  return {step.cell->region, direction, {step.boundary, step.boundary + step.cell->boundary[step.by]}};
+}
+
+// It skips the places that are beyond the border's end, or have no path.
+void measure_label(const Costs& costs, const Step& step, const auto& places, Odometer& odometer, Label& label) {
+  odometer.reset(costs.map(), &costs, true);
+  label.lengths_cm.resize(label.times_ms.size());
+  for (const uint32_t place : places) {
+    if (place < label.times_ms.size() && label.times_ms[place] != kNoPath)
+      label.lengths_cm[place] = odometer.length_of(Reach{&step, place});
+  }
 }
 
 // Where a gap's entry or exit is on its region's border.
@@ -154,6 +173,10 @@ void Search::expect(const Costs& costs, std::span<const ComingTrip> trips) {
   expect_in_cells(costs, trips, scratch_->arena);
 }
 
+void Search::expect_stops(const Costs& costs, std::span<const ComingTrip> trips) {
+  scratch_->thin.near().expect(costs, trips);
+}
+
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {
   return scratch_->trips.route(costs, source, target);
 }
@@ -174,16 +197,18 @@ void Search::spread(const Costs& costs, std::span<const TimedEnd> ends, Spread& 
 
 Label Search::label(const Costs& costs, std::span<const map::Position> positions, Direction direction,
                     bool with_lengths) {
-  KESTREL_CHECK(!positions.empty());
-  const Boundary by = direction == Direction::kFromSource ? kExits : kEntries;
-  const Step& step = climb_region(costs, positions, by, scratch_->arena);
-  Label label{step.cell->region, direction, {step.boundary, step.boundary + step.cell->boundary[by]}};
-  if (!with_lengths) return label;
-  scratch_->odometer.reset(costs.map(), &costs, true);
-  for (uint32_t place = 0; place < label.times_ms.size(); ++place) {
-    label.lengths_cm.push_back(label.times_ms[place] == kNoPath ? 0
-                                                                : scratch_->odometer.length_of(Reach{&step, place}));
-  }
+  const Step& step = climb_region(costs, positions, boundary_for(direction), scratch_->arena);
+  Label label = label_of(step, direction);
+  if (with_lengths)
+    measure_label(costs, step, std::views::iota(size_t{0}, label.times_ms.size()), scratch_->odometer, label);
+  return label;
+}
+
+Label Search::label_measured_at(const Costs& costs, std::span<const map::Position> positions, Direction direction,
+                                std::span<const uint32_t> places) {
+  const Step& step = climb_region(costs, positions, boundary_for(direction), scratch_->arena);
+  Label label = label_of(step, direction);
+  measure_label(costs, step, places, scratch_->odometer, label);
   return label;
 }
 

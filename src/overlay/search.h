@@ -182,6 +182,8 @@ class Search {
 
   // Starts loading what these trips' searches will read, so that their cache misses overlap. It changes no answer.
   void expect(const Costs& costs, std::span<const ComingTrip> trips);
+  // Does the same for the calls of best_stop() that are to come.
+  void expect_stops(const Costs& costs, std::span<const ComingTrip> trips);
 
   // Nothing if there is no path. A label without lengths leaves its stretch out of the route's length.
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);
@@ -196,6 +198,9 @@ class Search {
 
   // Takes one or more positions, all in one held region.
   Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);
+  // The same, with lengths only at these places on the border and 0 at the others. Each costs as much as a route.
+  Label label_measured_at(const Costs& costs, std::span<const map::Position> positions, Direction direction,
+                          std::span<const uint32_t> places);
 
   // Fills a gap in another node's route, under the same snapshot. If the gap starts at the source or ends at the
   // target, `positions` are those that its label was made from. Fails if the region is not held or the gap is no path.

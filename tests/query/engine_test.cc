@@ -452,6 +452,44 @@ TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
   }
 }
 
+// Drivers, drop-offs and the pickup lie on any node. The routes of a node that holds all share none of that code.
+TEST(Engine, AMatchingCallWithDropOffsAcrossNodesEqualsItsRoutes) {
+  int compared = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    TestCluster cluster{map};
+    cluster.put(stage(map, 7, [&](SegmentId id) {
+      return map::Speed{static_cast<uint8_t>(Random{seed, map.original_of(id).value}.below(seed % 2 == 0 ? 256 : 3))};
+    }));
+    for (uint32_t call = 0; call < 6; ++call) {
+      v1::MatrixRequest matrix;
+      matrix.set_with_distances(true);
+      *matrix.add_targets() = random_point(map, random);
+      for (int row = 0; row < (call < 3 ? 40 : 2); ++row) {
+        v1::Point& driver = *matrix.add_sources() = random_point(map, random);
+        if (random.chance(0.6)) *driver.add_via() = random_point(map, random);
+      }
+      const auto times = cluster.nodes[call % TestCluster::kShards].matrix(matrix);
+      ASSERT_EQ(without_snapshot(times), without_snapshot(cluster.whole().matrix(matrix)));
+      for (int row = 0; row < matrix.sources_size(); ++row) {
+        v1::RouteRequest route;
+        route.set_continue_straight(true);
+        (*route.add_points() = matrix.sources(row)).clear_via();
+        route.mutable_points()->MergeFrom(matrix.sources(row).via());
+        *route.add_points() = matrix.targets(0);
+        const auto way = cluster.whole().route(route);
+        ASSERT_EQ(times->durations_ms(row), way ? static_cast<int>(way->duration_ms()) : -1) << "row " << row;
+        ASSERT_EQ(times->distances_m(row), way ? way->distance_m() : -1) << "row " << row;
+        compared += way ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(compared, 1000);
+}
+
 TEST(Engine, ReplicasDrawTheSameLinesAndTollsAsOneNode) {
   map::RoadNetwork with_tolls = test::grid_network(20, 20);
   Random random{1};

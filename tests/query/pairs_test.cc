@@ -126,7 +126,8 @@ TEST(Pairs, AStopStaysForEveryDriverWhoCanGetToItAndGoOn) {
       const v1::MatrixResponse reply = closures.matrix(request);
       int64_t right_ms = INT64_MAX;
       for (const map::Pass& pass : passes_at(town.map, outside_gates(town.map, barriers, formula.own_place(stop)))) {
-        const int64_t there = formula.ms(positions_in(reply.source_positions(0)), formula.with_copies(pass.arrivals));
+        const Positions arrivals{pass.arrival_list.begin(), pass.arrival_list.end()};
+        const int64_t there = formula.ms(positions_in(reply.source_positions(0)), formula.with_copies(arrivals));
         const int64_t on = formula.ms({pass.departure}, positions_in(reply.target_positions(0)));
         if (std::min(there, on) >= 0) right_ms = std::min(right_ms, there + on);
       }

@@ -191,15 +191,16 @@ SegmentId segment_after_stop(const Map& map, SegmentId arrived) {
   return map.version() == 1 ? model_by_turns(map, arrived) : model_of(map, arrived);
 }
 
-std::vector<Pass> passes_at(const Map& map, const Snap& snap) {
-  std::vector<Position> arrivals;
+Passes passes_at(const Map& map, const Snap& snap) {
+  boost::container::small_vector<Position, Snap::kMaxPositions> arrivals;
   append_arrivals(map, snap, arrivals);
-  std::vector<Pass> passes;
+  Passes passes;
   for (const Position arrival : arrivals) {
     const Position departure{segment_after_stop(map, arrival.segment), arrival.offset};
-    auto pass = std::ranges::find(passes, departure, &Pass::departure);
-    if (pass == passes.end()) pass = passes.insert(pass, {.departure = departure});
-    pass->arrivals.push_back(arrival);
+    const auto known = std::ranges::find(passes, departure, &Pass::departure);
+    Pass& pass = known == passes.end() ? passes.emplace_back() : *known;
+    pass.departure = departure;
+    pass.arrival_list.push_back(arrival);
   }
   return passes;
 }
@@ -227,12 +228,13 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
 
   std::vector<Halt> halts;
   for (const Halt& halt : free) {
-    for (Pass& pass : passes_at(map, halt.arrivals)) {
+    for (const Pass& pass : passes_at(map, halt.arrivals)) {
       const Snap bound = bound_departures(map, barriers, halt.departures, pass.departure);
       const bool is_bound = (is_copy(pass.departure) || std::ranges::any_of(bound.positions(), is_copy)) &&
                             std::ranges::any_of(bound.positions(), goes_on);
-      Halt& own = halts.emplace_back(
-          Halt{{snap.place, snap.distance_m}, is_bound ? bound : halt.departures, std::move(pass.arrivals)});
+      Halt& own = halts.emplace_back(Halt{{snap.place, snap.distance_m},
+                                          is_bound ? bound : halt.departures,
+                                          {pass.arrival_list.begin(), pass.arrival_list.end()}});
       own.arrivals.add({map.original_of(pass.departure.segment), pass.departure.offset});
     }
   }

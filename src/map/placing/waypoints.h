@@ -2,6 +2,7 @@
 // zone lets it out again, as it had business there. See Segment for the copies that remember either.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "map/barriers.h"
@@ -28,13 +29,17 @@ Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap);
 
 // One way to pass a place without turning round. All its positions are one place on one original and its copies.
 struct Pass {
+  std::span<const Position> arrivals() const { return {arrival_list.data(), arrival_list.size()}; }
+
   // Ascending.
-  std::vector<Position> arrivals;
+  boost::container::small_vector<Position, 2> arrival_list;
   Position departure;
 };
+// A crossing of two-way streets has eight.
+using Passes = boost::container::small_vector<Pass, 8>;
 
 // Every position of append_arrivals is among the arrivals of exactly one.
-std::vector<Pass> passes_at(const Map& map, const Snap& snap);
+Passes passes_at(const Map& map, const Snap& snap);
 
 // One way to stop at a place and go on, turning round if need be, but never past a barrier, a ban or a closed road.
 struct Halt {

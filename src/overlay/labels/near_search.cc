@@ -190,6 +190,46 @@ std::optional<ChosenStop> NearSearch::best_stop(const Costs& costs, const End& s
   return ChosenStop{stop, time - (stops[stop].head_start_ms - least_ms), length_cm % (uint64_t{1} << kTagShift)};
 }
 
+// Each search would begin by waiting for five loads in a row. Here all ends take each of those steps together.
+void NearSearch::expect(const Costs& costs, std::span<const ComingTrip> trips) {
+  struct ComingEnd {
+    const RegionLabels* labels;
+    SegmentId segment;
+    bool is_target;
+    uint32_t leaf = 0;
+  };
+  if (costs.labels.empty()) return;
+  arena_.clear();
+  ComingEnd* const first = arena_.take<ComingEnd>(2 * trips.size());
+  ComingEnd* last = first;
+  for (const ComingTrip& trip : trips) {
+    const RegionLabels* const labels = costs.labels[costs.map().region_of(trip.target)].get();
+    if (labels == nullptr || labels->blocks().leaf_parts == nullptr || !labels->blocks().segments.contains(trip.source))
+      continue;
+    *last++ = {labels, trip.source, false};
+    *last++ = {labels, trip.target, true};
+  }
+  const std::span ends{first, last};
+  for (const ComingEnd& end : ends) end.labels->blocks().prefetch_leaf_of(end.segment);
+  for (ComingEnd& end : ends) {
+    const Blocks& blocks = end.labels->blocks();
+    end.leaf = blocks.leaf_number(end.segment);
+    prefetch(&blocks.leaves[end.leaf]);
+    prefetch(&blocks.leaf_parts[end.leaf]);
+  }
+  for (const auto& [labels, segment, is_target, leaf] : ends) {
+    const Blocks& blocks = labels->blocks();
+    prefetch(labels->lengths(blocks.leaf_parts[leaf]).links);
+    prefetch(labels->words() + blocks.segments.index_of(segment));
+    prefetch(is_target ? static_cast<const void*>(blocks.cells + blocks.leaf_parts[leaf].cell)
+                       : row_of(*labels, blocks.leaves[leaf], segment));
+  }
+  for (const auto& [labels, segment, is_target, leaf] : ends) {
+    const Blocks& blocks = labels->blocks();
+    if (is_target) prefetch_start({blocks.cells + blocks.leaf_parts[leaf].cell, labels->words()}, kEntries, {segment});
+  }
+}
+
 bool NearSearch::run_to_targets(const Costs& costs, std::span<const End> sources, std::optional<Coordinate> place,
                                 std::span<uint32_t> times, std::span<uint64_t> lengths_cm) {
   if (costs.labels.empty() || targets_.empty()) return false;

@@ -22,6 +22,8 @@ class NearSearch {
 
   // Search::best_stop gives the contract of this method.
   std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
+  // And Search::expect_stops that of this one.
+  void expect(const Costs& costs, std::span<const ComingTrip> trips);
 
  private:
   // Returns false as run() does.

@@ -5,6 +5,7 @@
 
 #include "overlay/cells/kernels.h"
 #include "overlay/search/crossing.h"
+#include "overlay/search/odometer.h"
 #include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
@@ -157,6 +158,9 @@ void PathTree::leave_leaf(const Walker& walker) {
 void PathTree::descend(Walker walker) {
   for (ChildPlace below = in_child(*walker.visit->cell.cell, kEntries, walker.vertex);;) {
     Visit* const child = fan_.reach_child(*costs_, *walker.visit, below.side);
+    const Visit& next = *walker.visit->children[below.side];
+    if (next.cell->kind == Cell::kRegion && next.step != nullptr && next.step->label != nullptr)
+      return end_at_label(walker, next, *below.place);
     if (child == nullptr) {
       nodes_[walker.node].length_cm = kUntold;
       return;
@@ -176,6 +180,17 @@ void PathTree::descend(Walker walker) {
     fan_.open_child(*child, below.side);
     return descending_.push_back(walker);
   }
+}
+
+// The label tells the rest of the way, unless a fastest path leaves its region again.
+void PathTree::end_at_label(const Walker& walker, const Visit& region, uint32_t entry) {
+  const Label& label = *region.step->label;
+  const uint32_t exits = region.cell->boundary[kExits];
+  const uint32_t* const through = costs_->top->border(label.region).times_ms.data() + size_t{entry} * exits;
+  uint32_t by_exits = kNoPath;
+  for (uint32_t exit = 0; exit < exits; ++exit) by_exits = sooner(by_exits, through[exit] + region.times[exit]);
+  nodes_.push_back({.length_cm = by_exits <= walker.time ? kUntold : label_length({region.step, entry})});
+  link(walker.node, nodes_.size() - 1);
 }
 
 uint32_t PathTree::node_at(Visit& leaf, uint32_t vertex, uint32_t time, bool is_exit) {

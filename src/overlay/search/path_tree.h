@@ -35,10 +35,10 @@ class PathTree {
 
   PathTree(FanSearch& fan, Arena& arena) : fan_(fan), arena_(arena) {}
 
-  // Takes a fan that has just run to a target's positions and given `times`. Sets the length of each source with
-  // positions whose time is within `limit`, which must be within the fan's, and adds the regions on its way. The length
-  // is kUntold if its fastest paths differ in length or enter a region that is not held. After a run within a cell, it
-  // sets only the lengths of paths that stay there, and measures some entries too.
+  // Takes a fan that has just run to a target and given `times`. Sets the length of each source with positions whose
+  // time is within `limit`, which must be within the fan's, and adds the regions on its way. The length is kUntold if
+  // its fastest paths differ in length, or pass through a region that is not held or that the target is a label of.
+  // After a run within a cell, it sets only the lengths of paths that stay there, and measures some entries too.
   void measure(const Costs& costs, std::span<const uint32_t> times, uint32_t limit, std::span<uint64_t> lengths_cm,
                std::vector<RegionId>& regions, std::span<Entry> entries = {});
 
@@ -78,6 +78,7 @@ class PathTree {
   uint32_t turn_in_last_leaf(const Walker& walker, const Fork& fork);
   void leave_leaf(const Walker& walker);
   void descend(Walker walker);
+  void end_at_label(const Walker& walker, const Visit& region, uint32_t entry);
   uint32_t node_at(Visit& leaf, uint32_t vertex, uint32_t time, bool is_exit);
   uint32_t last_node(map::Position target);
   void link(uint32_t from, uint32_t to);

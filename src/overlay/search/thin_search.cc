@@ -17,8 +17,7 @@ bool is_on_map(const End& end) { return end.label != nullptr || !end.positions.e
 }  // namespace
 
 void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix) {
-  if (!matrix.lengths_cm.empty() && targets.size() == 1 && targets.front().label == nullptr)
-    return measure(costs, sources, targets.front(), matrix);
+  if (!matrix.lengths_cm.empty() && targets.size() == 1) return measure(costs, sources, targets.front(), matrix);
   const Fans fans =
       targets.size() <= sources.size() ? Fans{kEntries, targets, sources} : Fans{kExits, sources, targets};
   std::vector<RegionId> near = search_fans(costs, fans, matrix);

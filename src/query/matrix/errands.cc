@@ -3,86 +3,156 @@
 #include <algorithm>
 
 #include "closures/open_places.h"
+#include "query/reply/places_in_reach.h"
 
 namespace kestrel::query {
+namespace {
+
+// A platform's call has about nine errands, each with about four stops.
+constexpr size_t kUsualErrands = 16, kUsualStops = 6;
+// A call has no more legs under way on other nodes.
+constexpr size_t kMostSentLegs = 16;
+
+}  // namespace
 
 std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::MatrixRequest& request,
                                      std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources) {
-  std::vector<CallPoints> points;
-  for (const v1::Point& source : request.sources()) {
-    if (!source.via().empty()) points.emplace_back(source.via(), profile_in(request));
+  ShortList<CallPoints, kUsualErrands> points;
+  ShortList<uint32_t, kUsualErrands> busy;
+  for (int source = 0; source < request.sources_size(); ++source) {
+    if (request.sources(source).via().empty()) continue;
+    points.emplace_back(request.sources(source).via(), profile_in(request));
+    busy.push_back(source);
   }
   if (points.empty()) return nullptr;
-  std::vector<Snapped> snapped(points.size());
-  Placer{costs, *pins.front().rule}.snap_all(points, snapped);
+  ShortList<Snapped, kUsualErrands> snapped(points.size(), boost::container::default_init);
+  Placer{costs, *pins.front().rule}.snap_all(span_of(points), {snapped.data(), snapped.size()});
 
-  auto all = std::make_unique<Errands>(request, points.size(), *pins.front().rule);
-  for (int source = 0, next = 0; source < request.sources_size(); ++source) {
-    if (request.sources(source).via().empty()) continue;
-    Snapped& own = snapped[next];
-    Errand& errand = all->errands_[next++];
-    errand.source = source;
-    all->sources_.push_back(source);
-    closures::start_at_waypoint(costs.map().of(own.profile), costs.barriers, pins[source], own.pins[0], own.snaps[0],
-                                drivers[source]);
+  auto all = std::make_unique<Errands>(request, *pins.front().rule);
+  all->sources_.assign(busy.begin(), busy.end());
+  all->errands_.resize(points.size());
+  all->stops_.reserve(kUsualStops * std::min(points.size(), kUsualErrands));
+  const map::Map& map = costs.map().of(profile_in(request));
+  ShortList<size_t, kUsualErrands + 1> first_stops{0};
+  for (size_t i = 0; i < points.size(); ++i) {
+    Snapped& own = snapped[i];
+    Errand& errand = all->errands_[i];
+    const uint32_t source = errand.source = all->sources_[i];
+    closures::start_at_waypoint(map, costs.barriers, pins[source], own.pins[0], own.snaps[0], drivers[source]);
+    errand.driver = drivers[source];
     for (int point = 0; point < std::ssize(own.snaps); ++point)
-      add_waypoint(costs, own, point, true, errand.moved, errand.stops);
-    if (drivers[source].placed() && std::ranges::all_of(own.snaps, &map::Snap::placed))
-      add_legs(costs.map().of(own.profile), drivers[source], errand, sources);
+      add_waypoint(costs, own, point, true, errand.moved, all->stops_);
+    first_stops.push_back(all->stops_.size());
+    if (errand.driver.placed() && std::ranges::all_of(own.snaps, &map::Snap::placed)) errand.points = own.snaps.size();
+  }
+  all->ways_.resize(all->stops_.size());
+  for (size_t i = 0; i < points.size(); ++i) {
+    Errand& errand = all->errands_[i];
+    errand.stops = {all->stops_.data() + first_stops[i], first_stops[i + 1] - first_stops[i]};
+    errand.ways = {all->ways_.data() + first_stops[i], errand.stops.size()};
+    add_rows(map, errand, sources);
   }
   return all;
 }
 
-void Errands::add_legs(const map::Map& map, const map::Snap& driver, Errand& errand, Side& sources) {
+void Errands::add_rows(const map::Map& map, Errand& errand, Side& sources) {
   errand.first_row = sources.point_count();
-  errand.legs.resize(errand.stops.back().point + 1);
-  errand.legs.front().sources.add(map, driver);
+  for (const Stop& stop : errand.stops) {
+    if (std::cmp_equal(stop.point + 1, errand.points)) stop.add_to(map, sources);
+  }
+  errand.exits = sources.point_count() - errand.first_row;
+}
+
+void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
+  if (errand.points == 0 || !errand.legs.empty()) return;
+  errand.legs.resize(errand.points);
+  errand.legs.front().sources.add(costs.map(), errand.driver);
   for (const Stop& stop : errand.stops) {
     const auto legs = std::next(errand.legs.begin(), stop.point);
-    stop.add_to(map, legs->targets);
-    stop.add_to(map, std::next(legs) == errand.legs.end() ? sources : std::next(legs)->sources);
+    stop.add_to(costs.map(), legs->targets);
+    if (std::next(legs) != errand.legs.end()) stop.add_to(costs.map(), std::next(legs)->sources);
   }
+  for (PairTimes& legs : errand.legs) legs.start(costs, measures_);
 }
 
 void Errands::plan_legs(const overlay::Costs& costs, bool measures) {
+  measures_ = measures;
   for (Errand& errand : errands_) {
-    for (PairTimes& legs : errand.legs) legs.start(costs, measures);
+    errand.is_drop_off = request_.targets_size() == 1 && errand.points == 1 && errand.drop_off().is_plain(costs) &&
+                         errand.drop_off().is_held(costs);
+    if (!errand.is_drop_off) add_legs(costs, errand);
   }
 }
 
-bool Errands::solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms) {
-  return std::ranges::all_of(errands_, [&](Errand& errand) {
-    // The fastest way by any stop is then the best, and one search finds it.
-    const bool is_simple = request_.targets_size() == 1 && errand.legs.size() == 1 &&
-                           std::ranges::none_of(errand.stops, &Stop::is_shut_in);
-    if (is_simple && errand.legs.front().solve_for_best(costs, search, times_ms.subspan(errand.first_row))) return true;
-    return std::ranges::all_of(errand.legs, [&](PairTimes& legs) { return legs.solve_here(costs, search); });
-  });
+void Errands::solve_drop_offs(const overlay::Costs& costs, overlay::Search& search,
+                              std::span<const uint32_t> times_ms) {
+  regions_.clear();
+  for (size_t first = 0; first < errands_.size(); first += kUsualErrands) {
+    const std::span some = std::span{errands_}.subspan(first, std::min(kUsualErrands, errands_.size() - first));
+    ShortList<overlay::ComingTrip, kUsualErrands> coming;
+    for (const Errand& errand : some) {
+      if (errand.is_drop_off) coming.push_back(errand.drop_off().coming_trip());
+    }
+    search.expect_stops(costs, span_of(coming));
+    for (Errand& errand : some) {
+      if (!errand.is_drop_off) continue;
+      errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
+      if (!errand.best) add_legs(costs, errand);
+    }
+  }
 }
 
-net::Task<Result<>> Errands::solve(AcrossRegions& regions) {
+bool Errands::solve_here(const overlay::Costs& costs, overlay::Search& search, PairTimes& own) {
+  const auto all_legs = [this](const auto& is_so) {
+    return std::ranges::all_of(errands_, [&](Errand& errand) { return std::ranges::all_of(errand.legs, is_so); });
+  };
+  if (!all_legs([&](const PairTimes& legs) { return legs.is_held(costs); })) return false;
+  if (!own.solve_here(costs, search, span_of(sources_))) return false;
+  solve_drop_offs(costs, search, own.times_ms());
+  return all_legs([&](PairTimes& legs) { return legs.solve_here(costs, search); });
+}
+
+// The far legs are sent first, so that the usual call waits for other nodes only once.
+net::Task<Result<>> Errands::solve(AcrossRegions& regions, PairTimes& own) {
+  std::vector<std::pair<PairTimes*, AcrossRegions::SentMatrix>> sent;
   for (Errand& errand : errands_) {
     for (PairTimes& legs : errand.legs) {
-      const Result<> solved = co_await legs.solve(regions);
+      if (sent.size() == kMostSentLegs || legs.is_held(regions.costs())) continue;
+      Result<AcrossRegions::SentMatrix> one = co_await legs.send(regions);
+      if (!one) co_return error_of(one);
+      sent.emplace_back(&legs, std::move(*one));
+    }
+  }
+  Result<> solved = co_await own.solve(regions, span_of(sources_));
+  if (!solved) co_return solved;
+  solve_drop_offs(regions.costs(), regions.search(), own.times_ms());
+  auto next = sent.begin();
+  for (Errand& errand : errands_) {
+    for (PairTimes& legs : errand.legs) {
+      if (next != sent.end() && next->first == &legs) {
+        solved = co_await legs.finish(regions, std::move(next->second));
+        ++next;
+      } else {
+        solved = co_await legs.solve(regions);
+      }
       if (!solved) co_return solved;
     }
   }
-  co_return Result<>{};
+  co_return solved;
 }
 
 void Errands::append_places(std::vector<Coordinate>& places) const {
-  for (const Errand& errand : errands_) {
-    for (const Stop& stop : errand.stops) {
-      if (stop.snap.placed()) places.push_back(stop.snap.place);
-    }
+  for (const Stop& stop : stops_) {
+    if (stop.snap.placed()) places.push_back(stop.snap.place);
   }
 }
 
 void Errands::fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) {
   for (Errand& errand : errands_) {
-    find_ways(errand, matrix, places, passed);
+    errand.best ? take_best(errand, places, passed) : find_ways(errand, matrix, places, passed);
     fold_row(errand, matrix);
   }
+  matrix.regions.insert(matrix.regions.end(), regions_.begin(), regions_.end());
   const size_t pairs = static_cast<size_t>(request_.sources_size()) * request_.targets_size();
   matrix.times_ms.resize(pairs);
   if (!matrix.lengths_cm.empty()) matrix.lengths_cm.resize(pairs);
@@ -90,9 +160,18 @@ void Errands::fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* pla
   matrix.regions.erase(std::ranges::unique(matrix.regions).begin(), matrix.regions.end());
 }
 
+void Errands::take_best(Errand& errand, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) const {
+  const auto [stop, time_ms, length_cm] = *errand.best;
+  errand.ways[stop] = {Arrival{}.then(time_ms, false), length_cm};
+  if (places == nullptr || !places->has_stale()) return;
+  const double longest_m = measures_ ? static_cast<double>(length_cm) / 100 : longest_m_in(time_ms);
+  const TripTable trip{
+      {&errand.driver.place, 1}, {&errand.stops[stop].snap.place, 1}, [=](size_t) { return longest_m; }};
+  append_oldest_in_reach(*places, trip, passed);
+}
+
 void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
                         std::vector<Coordinate>& passed) {
-  errand.ways.resize(errand.stops.size());
   const Way at_driver{Arrival{}};
   size_t first_to = 0;
   for (PairTimes& legs : errand.legs) {
@@ -113,7 +192,7 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
 
 void Errands::fold_row(Errand& errand, overlay::Matrix& matrix) const {
   const size_t columns = request_.targets_size();
-  const size_t exits = errand.legs.empty() ? 0 : errand.legs.back().targets.point_count();
+  const size_t exits = errand.exits;
   for (size_t column = 0; column < columns; ++column) {
     Way best;
     for (size_t exit = 0; exit < exits; ++exit) {
@@ -142,9 +221,9 @@ void Errands::list_points(v1::MatrixResponse& response) const {
   for (const Errand& errand : errands_) {
     // All stops of one point are at its own place, or else at the one that it is moved to.
     ShortList<const Stop*, 4> made;
-    for (size_t point = 0; point < errand.legs.size(); ++point) {
+    for (size_t point = 0; point < errand.points; ++point) {
       for (size_t stop : errand.chosen) {
-        for (size_t later = point + 1; later < errand.legs.size(); ++later) stop = errand.ways[stop].from;
+        for (size_t later = point + 1; later < errand.points; ++later) stop = errand.ways[stop].from;
         const Stop& own = errand.stops[stop];
         const auto is_alike = [&](const Stop* one) {
           return one->point == own.point && one->snap.place == own.snap.place;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "query/matrix/drop_off.h"
 #include "query/matrix/pair_times.h"
-#include "query/route/stops.h"
 
 namespace kestrel::query {
 
@@ -16,16 +16,13 @@ class Errands {
   // its first stop at that stop.
   static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
                                      std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources);
-  Errands(const v1::MatrixRequest& request, size_t count, const map::SnapRule& rule)
-      : request_(request), rule_(rule), errands_(count) {}
+  Errands(const v1::MatrixRequest& request, const map::SnapRule& rule) : request_(request), rule_(rule) {}
 
   // Call it before solving.
   void plan_legs(const overlay::Costs& costs, bool measures);
-  // The sources that have a `via`, whose own rows are of no use.
-  std::span<const uint32_t> sources() const { return span_of(sources_); }
-  // These two work as a Job's do. The first takes the times that the matrix's own search has found.
-  bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
-  net::Task<Result<>> solve(AcrossRegions& regions);
+  // These two work as a Job's do, and solve the matrix's own search too.
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search, PairTimes& own);
+  net::Task<Result<>> solve(AcrossRegions& regions, PairTimes& own);
   void append_places(std::vector<Coordinate>& places) const;
 
   // The rest is for once it is solved. This gives a matrix of all those sources the rows of the request, with no
@@ -46,21 +43,34 @@ class Errands {
     size_t from = 0;
   };
   struct Errand {
+    DropOff drop_off() const { return {driver, stops}; }
+
     int source = 0;
+    map::Snap driver;
     // The stops are in the order of their points.
-    Stops stops;
-    MovedPoints moved;
-    // For each point, from each stop of the one before it to each of its own. Empty if any is off the map.
-    std::vector<PairTimes> legs;
-    // The first of the further sources, which are the stops of the last point.
-    size_t first_row = 0;
+    std::span<Stop> stops;
     // This has the best way that has been found to each stop, at the stop's index.
-    ShortList<Way, 2> ways;
+    std::span<Way> ways;
+    MovedPoints moved;
+    // These count its points and the stops of the last one. Both are 0 if it or any point is off the map.
+    size_t points = 0;
+    size_t exits = 0;
+    // The first of the further sources, which are those stops.
+    size_t first_row = 0;
+    // Whether it is a plain and held DropOff, and then what that has found.
+    bool is_drop_off = false;
+    std::optional<overlay::ChosenStop> best;
+    // For each point, from each stop of the one before it to each of its own. A DropOff gets them only if it fails.
+    std::vector<PairTimes> legs;
     // The last stop of each way that a target is reached by. Before version 7 of placing it has only the first.
     ShortList<size_t, 2> chosen;
   };
 
-  static void add_legs(const map::Map& map, const map::Snap& driver, Errand& errand, Side& sources);
+  static void add_rows(const map::Map& map, Errand& errand, Side& sources);
+  void add_legs(const overlay::Costs& costs, Errand& errand) const;
+  // Takes the times of the matrix's own search. One that fails gets its legs.
+  void solve_drop_offs(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
+  void take_best(Errand& errand, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) const;
   static void find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
                         std::vector<Coordinate>& passed);
   void fold_row(Errand& errand, overlay::Matrix& matrix) const;
@@ -70,7 +80,14 @@ class Errands {
   const map::SnapRule& rule_;
   // The errands are sorted by source, so that errand_of() can use a binary search.
   std::vector<Errand> errands_;
+  // The sources that have a `via`, whose own rows are of no use.
   ShortList<uint32_t, 16> sources_;
+  // These two hold those of all errands.
+  Stops stops_;
+  std::vector<Way> ways_;
+  // The drop-offs' ways rest on these.
+  std::vector<RegionId> regions_;
+  bool measures_ = false;
 };
 
 // The sum of the dwells at a source's `via`.

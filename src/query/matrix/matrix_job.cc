@@ -123,15 +123,11 @@ bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search)
   if (places_ != nullptr) {
     for (const map::Snap& snap : snaps_) places_->expect(snap.place);
   }
-  if (!errands_) return pairs_.solve_here(costs, search);
-  return pairs_.solve_here(costs, search, errands_->sources()) &&
-         errands_->solve_here(costs, search, pairs_.times_ms());
+  return errands_ ? errands_->solve_here(costs, search, pairs_) : pairs_.solve_here(costs, search);
 }
 
 net::Task<Result<>> MatrixJob::solve(AcrossRegions& regions) {
-  const Result<> solved = co_await pairs_.solve(regions);
-  if (!solved || !errands_) co_return solved;
-  co_return co_await errands_->solve(regions);
+  return errands_ ? errands_->solve(regions, pairs_) : pairs_.solve(regions);
 }
 
 void MatrixJob::list_points_without_answers(Response& response) const {

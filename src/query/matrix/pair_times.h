@@ -5,6 +5,9 @@
 
 namespace kestrel::query {
 
+// The most that a path can be long, if it takes that time. Negative for kNoPath.
+double longest_m_in(uint32_t time_ms);
+
 // The time, and perhaps the length, from each point of one side to each of another. Borrows the costs.
 class PairTimes {
  public:
@@ -13,18 +16,19 @@ class PairTimes {
       : sources(map, from, overlay::Direction::kFromSource), targets(map, to, overlay::Direction::kToTarget) {}
 
   bool has_pairs() const { return !sources.parts().empty() && !targets.parts().empty(); }
+  bool is_held(const overlay::Costs& costs) const { return sources.is_held(costs) && targets.is_held(costs); }
   // Call it once both sides have all their points.
   void start(const overlay::Costs& costs, bool measures) {
     measures_ = measures;
     if (has_pairs()) gated_ = GatedTrips::to(costs, targets, measures);
   }
 
-  // These two work as a Job's do. The first may leave out the `needless` sources, which must ascend.
+  // These two work as a Job's do. They may leave out the `needless` sources, which must ascend.
   bool solve_here(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> needless = {});
-  net::Task<Result<>> solve(AcrossRegions& regions);
-  // In place of either, for one source and the stops of one point, of which only the best matters. The others get no
-  // time. False if it cannot tell quickly.
-  bool solve_for_best(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> onwards_ms);
+  net::Task<Result<>> solve(AcrossRegions& regions, std::span<const uint32_t> needless = {});
+  // These are the two steps of solve(), as in AcrossRegions. It must have pairs.
+  net::Task<Result<AcrossRegions::SentMatrix>> send(AcrossRegions& regions, std::span<const uint32_t> needless = {});
+  net::Task<Result<>> finish(AcrossRegions& regions, AcrossRegions::SentMatrix sent);
   // Once it is solved, with a row or a column for each point.
   const std::vector<uint32_t>& times_ms();
   // Call it once, when it is solved. The matrix has a row or a column for each point. Its searches keep no paths, so

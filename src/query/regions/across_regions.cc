@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "query/regions/owed_lengths.h"
 #include "query/regions/piece_shapes.h"
 #include "query/regions/roads_needed.h"
 #include "query/regions/route_lines.h"
@@ -25,6 +26,16 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
     }
   }
   for (const uint32_t region : block.regions()) matrix.regions.emplace_back(region);
+}
+
+// The smaller side travels as labels. But a far label's lengths cost as much as dozens of held labels, which owe
+// theirs.
+bool should_sources_stay(const overlay::Costs& costs, const Side& sources, const Side& targets, bool with_lengths) {
+  constexpr size_t kFewParts = 16;
+  const size_t rows = sources.parts().size(), columns = targets.parts().size();
+  const bool has_targets = targets.is_held(costs);
+  const bool are_few = with_lengths && std::max(rows, columns) <= kFewParts;
+  return rows == columns || (are_few && has_targets != sources.is_held(costs)) ? has_targets : rows > columns;
 }
 
 }  // namespace
@@ -54,9 +65,11 @@ Result<client::Destination> holders_of_piece(const net::Request& piece) {
   return client::Destination::holder_of(RegionId{*region}).on(MapKey{*map});
 }
 
-AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side) const {
+AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side, std::span<const uint32_t> left_out) const {
   PartsBySite parts;
-  for (uint32_t part = 0; part < side.parts().size(); ++part) parts[site_of(side.parts()[part].region)].push_back(part);
+  for (uint32_t part = 0; part < side.parts().size(); ++part) {
+    if (!std::ranges::binary_search(left_out, part)) parts[site_of(side.parts()[part].region)].push_back(part);
+  }
   return parts;
 }
 
@@ -85,7 +98,7 @@ net::Task<Result<std::vector<std::string>>> AcrossRegions::labels(const Side& si
   const PartsBySite owners = by_site(side);
   std::map<Site, net::Future<Result<pb::LabelResponse>>> replies;
   for (const auto& [site, parts] : owners) {
-    if (users.size() == users.count(site)) continue;
+    if (site == kHere || users.size() == users.count(site)) continue;
     pb::LabelRequest request;
     request.set_to_target(side.direction() == overlay::Direction::kToTarget);
     request.set_with_lengths(with_lengths);
@@ -94,6 +107,13 @@ net::Task<Result<std::vector<std::string>>> AcrossRegions::labels(const Side& si
     replies.emplace(site, ask(site, kLabel, std::move(request)));
   }
   std::vector<std::string> all(side.parts().size());
+  if (owners.contains(kHere) && users.size() > users.count(kHere)) {
+    for (const uint32_t part : owners.at(kHere)) {
+      overlay::Label label = search_.label(costs(), side.positions(side.parts()[part]), side.direction(), false);
+      if (with_lengths) owe_lengths(label);
+      all[part] = label.to_bytes();
+    }
+  }
   for (const auto& [site, reply] : replies) {
     Result<pb::LabelResponse> made = co_await reply;
     if (!made) co_return error_of(made);
@@ -113,37 +133,60 @@ void AcrossRegions::set_end(pb::End& end, Site site, const Side& side, uint32_t 
   }
 }
 
-// The smaller side travels as labels. Each site of the larger side then solves its own rows, or columns, whole.
 net::Task<Result<overlay::Matrix>> AcrossRegions::matrix(const Side& sources, const Side& targets, bool with_lengths) {
-  const size_t rows = sources.parts().size();
-  const size_t columns = targets.parts().size();
-  const bool sources_stay = rows != columns ? rows > columns : targets.is_held(staged_.costs);
+  Result<SentMatrix> sent = co_await send_matrix(sources, targets, with_lengths);
+  if (!sent) co_return error_of(sent);
+  co_return co_await finish_matrix(std::move(*sent));
+}
+
+// One side travels as labels. Each site of the other side then solves its own rows, or columns, whole.
+net::Task<Result<AcrossRegions::SentMatrix>> AcrossRegions::send_matrix(const Side& sources, const Side& targets,
+                                                                        bool with_lengths,
+                                                                        std::span<const uint32_t> needless) {
+  const bool sources_stay = should_sources_stay(costs(), sources, targets, with_lengths);
   const Side& staying = sources_stay ? sources : targets;
   const Side& travelling = sources_stay ? targets : sources;
-  const PartsBySite sites = by_site(staying);
+  PartsBySite sites = by_site(staying, sources_stay ? needless : needless.first(0));
   const Result<std::vector<std::string>> made = co_await labels(travelling, sites, with_lengths);
   if (!made) co_return error_of(made);
 
-  std::map<Site, net::Future<Result<pb::BlockResponse>>> blocks;
-  for (const auto& [site, parts] : sites) {  // kHere sorts last, so the others work meanwhile.
+  SentMatrix sent{&travelling};
+  for (auto& [site, parts] : sites) {  // kHere sorts last, so the others work meanwhile.
+    if (site == kHere && travelling.is_held(costs())) {
+      Side::Ends own(staying.parts().size());
+      for (const uint32_t part : parts) own[part] = staying.end(staying.parts()[part]);
+      const Side::Ends others = travelling.ends();
+      sent.matrix = search_.matrix(costs(), span_of(sources_stay ? own : others), span_of(sources_stay ? others : own),
+                                   with_lengths);
+      continue;
+    }
     pb::BlockRequest request;
     request.set_with_lengths(with_lengths);
     auto& own = sources_stay ? *request.mutable_sources() : *request.mutable_targets();
     auto& others = sources_stay ? *request.mutable_targets() : *request.mutable_sources();
     for (const uint32_t part : parts) set_end(*own.Add(), site, staying, part, {});
     for (uint32_t part = 0; part < made->size(); ++part) set_end(*others.Add(), site, travelling, part, *made);
-    blocks.emplace(site, ask(site, kBlock, std::move(request)));
+    sent.blocks.push_back({std::move(parts), ask(site, kBlock, std::move(request))});
   }
+  for (const Part& part : sites.empty() ? travelling.parts() : travelling.parts().first(0))
+    sent.matrix.regions.push_back(part.region);
+  const size_t pairs = sources.parts().size() * targets.parts().size();
+  sent.matrix.times_ms.resize(pairs, overlay::kNoPath);
+  sent.matrix.lengths_cm.resize(with_lengths ? pairs : 0);
+  co_return sent;
+}
 
-  overlay::Matrix matrix;
-  matrix.times_ms.resize(rows * columns, overlay::kNoPath);
-  matrix.lengths_cm.resize(with_lengths ? rows * columns : 0);
-  for (const auto& [site, reply] : blocks) {
+net::Task<Result<overlay::Matrix>> AcrossRegions::finish_matrix(SentMatrix sent) {
+  const bool sources_stay = sent.travelling->direction() == overlay::Direction::kToTarget;
+  const size_t others = sent.travelling->parts().size();
+  for (const auto& [parts, reply] : sent.blocks) {
     const Result<pb::BlockResponse> block = co_await reply;
     if (!block) co_return error_of(block);
-    paste(*block, sites.at(site), sources_stay, made->size(), columns, matrix);
+    paste(*block, parts, sources_stay, others, sources_stay ? others : sent.matrix.times_ms.size() / others,
+          sent.matrix);
   }
-  co_return matrix;
+  if (!pay_lengths(costs(), search_, *sent.travelling, sent.matrix)) co_return misshapen_reply();
+  co_return std::move(sent.matrix);
 }
 
 net::Task<Result<AcrossRegions::LegPieces>> AcrossRegions::leg_pieces(const Side& source, const Side& target,

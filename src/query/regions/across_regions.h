@@ -17,14 +17,35 @@ class AcrossRegions {
                 Instant deadline)
       : staged_(staged), search_(search), replicas_(replicas), origin_(origin), deadline_(deadline) {}
 
+  // A matrix whose pieces are under way. Borrows its sides.
+  struct SentMatrix {
+    struct Block {
+      std::vector<uint32_t> parts;
+      net::Future<Result<pb::BlockResponse>> reply;
+    };
+
+    const Side* travelling = nullptr;
+    std::vector<Block> blocks;
+    // This has what has been solved here.
+    overlay::Matrix matrix;
+  };
+
   // A row for each of the sources' parts, and a column for each of the targets'.
   net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
+  // The same in two steps, so that several can be under way. It may leave out the `needless` rows, which must ascend.
+  net::Task<Result<SentMatrix>> send_matrix(const Side& sources, const Side& targets, bool with_lengths,
+                                            std::span<const uint32_t> needless = {});
+  net::Task<Result<overlay::Matrix>> finish_matrix(SentMatrix sent);
   // The fastest route from any part of `source` to any of `target`, with no gaps.
   net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
   // The same route's line, for which no far roads are read.
   net::Task<Result<std::optional<overlay::RouteLine>>> line(const Side& source, const Side& target);
   // Returns one weight for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
+
+  // These two are for what needs no other node.
+  const overlay::Costs& costs() const { return staged_.costs; }
+  overlay::Search& search() const { return search_; }
 
   // Those that a search has come to, and that are not exact under the metric. Its outcome is then void.
   std::span<const RegionId> inexact_regions() const { return inexact_; }
@@ -48,11 +69,12 @@ class AcrossRegions {
 
   const map::Map& map() const { return staged_.costs.top->layout().map(); }
   Site site_of(RegionId region) const { return staged_.holds(region) ? kHere : region; }
-  PartsBySite by_site(const Side& side) const;
+  PartsBySite by_site(const Side& side, std::span<const uint32_t> left_out = {}) const;
   template <typename In, typename Out>
   net::Future<Result<Out>> ask(Site site, const net::Method<In, Out>& method, In request);
 
-  // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others.
+  // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others. Those
+  // of held parts owe their lengths.
   net::Task<Result<std::vector<std::string>>> labels(const Side& side, const PartsBySite& users, bool with_lengths);
   net::Task<Result<std::vector<std::string>>> all_labels(const Side& side);
   void set_end(pb::End& end, Site site, const Side& side, uint32_t part, const std::vector<std::string>& labels) const;

@@ -41,7 +41,7 @@ Stop halt_on_leaving(const overlay::Costs& costs, Snapped& snapped, const MadeSt
 
 bool Stop::is_like(const Stop& other) const {
   const auto passes_alike = [&] {
-    return pass->departure == other.pass->departure && pass->arrivals == other.pass->arrivals;
+    return pass->departure == other.pass->departure && pass->arrival_list == other.pass->arrival_list;
   };
   return is_shut_in == other.is_shut_in && only_arrivals == other.only_arrivals &&
          std::ranges::equal(snap.positions(), other.snap.positions()) &&
@@ -53,7 +53,7 @@ void Stop::add_to(const map::Map& map, Side& side) const {
   const bool leaves = side.direction() == overlay::Direction::kFromSource;
   if (!leaves && !only_arrivals.empty()) return side.add(map, only_arrivals, snap.place);
   if (!pass) return side.add(map, leaves ? departure : snap);
-  side.add(map, leaves ? std::span{&pass->departure, 1} : std::span{pass->arrivals}, snap.place);
+  side.add(map, leaves ? std::span{&pass->departure, 1} : pass->arrivals(), snap.place);
 }
 
 void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool goes_straight, MovedPoints& moved,

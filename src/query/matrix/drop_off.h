@@ -1,0 +1,27 @@
+// The way to a driver's only `via` in a call with one target, which is what a platform's matching call has. Of the ways
+// to pass that point only the best matters, so it needs no matrix.
+#pragma once
+
+#include "query/route/stops.h"
+
+namespace kestrel::query {
+
+// Borrows the driver and the stops of one point, which must all have a pass.
+struct DropOff {
+  // Whether the best stop is simply the fastest, and a search alone finds the way there.
+  bool is_plain(const overlay::Costs& costs) const;
+  // Whether the driver lies in one region, and that and the stops' regions are held.
+  bool is_held(const overlay::Costs& costs) const;
+  overlay::ComingTrip coming_trip() const { return {driver.slots[0].segment, stops.front().pass->departure.segment}; }
+
+  // As Search::best_stop, for a plain and held one at any distance. Nothing if no stop leads to the target. It appends
+  // the regions that the way rests on.
+  std::optional<overlay::ChosenStop> find_best(const overlay::Costs& costs, overlay::Search& search,
+                                               std::span<const uint32_t> onwards_ms, bool measures,
+                                               std::vector<RegionId>& regions) const;
+
+  const map::Snap& driver;
+  std::span<const Stop> stops;
+};
+
+}  // namespace kestrel::query
