@@ -7,6 +7,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/slabs.h"
 #include "bench/followed_fleet.h"
 #include "bench/platform_calls.h"
 #include "bench/staged.h"
@@ -139,7 +140,9 @@ int run(const Options& options) {
   const sim::Demand demand{places};
   const cluster::ViewSource views;
   // A new thread has a heap of its own. The loop is never run, so no race with it changes that heap.
+  open_slabs();
   std::thread{[&] {
+    const SlabUser slab_user;
     net::AsioLoop loop{{}};
     query::Engine engine{loop, shelf, views, 10min};
     Random random{kSeed};

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/slabs.h"
 #include "cli/arguments.h"
 #include "cli/tool_options.h"
 
@@ -206,6 +207,7 @@ int run_load(const Options& given) {
     fail(Code::kInvalidArgument, "--shard {} must be below --shards {}", given.shard, given.shards);
   if (!given.phases.empty() && given.via == "library")
     fail(Code::kInvalidArgument, "--phases needs stock clients; give --via");
+  open_slabs();
   const map::Map map = map::Map::open(given.map);
   const Options options = with_defaults(given, map);
   sim::LoadOptions settings = settings_of(options);

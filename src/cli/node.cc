@@ -8,6 +8,7 @@
 #include "base/cgroup.h"
 #include "base/memory.h"
 #include "base/process.h"
+#include "base/slabs.h"
 #include "base/timers.h"
 #include "cli/command.h"
 #include "cli/daemon_options.h"
@@ -197,10 +198,10 @@ int run(const Options& options) {
   if (settings.role == cluster::pb::QUERY) query::derive_hint_key(settings.server.security.secret);
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();
+  if (settings.role == cluster::pb::QUERY) open_slabs();
   StopSignals stop;
   node::Node node{settings};
-  while (!stop.wait(1h)) {
-  }
+  while (!stop.wait(5s)) release_idle_slabs();
   node.leave(stop);
   return kExitOk;
 }

@@ -1,8 +1,8 @@
-// The program's `new` and `delete`. Each thread keeps some small blocks that it has freed, and hands them out again.
+// The program's `new` and `delete`. Threads that make or answer calls take from base/slabs.h. Any other thread takes
+// from the C library, but keeps some small blocks that it has freed, and hands them out again. That library keeps only
+// seven of each size, and merges the rest just to split them again (journal/slabs.md).
 //
-// A batch frees hundreds of strings and messages at once. The C library keeps seven of each size, which only the
-// environment can change, and merges the rest just to split them again (journal/call-bookkeeping.md). This is in no
-// library, so that programs which link ours keep their own `new`. Sanitizers keep theirs too.
+// This is in no library, so that programs which link ours keep their own `new`. Sanitizers keep theirs too.
 #include <hwy/base.h>
 #include <malloc.h>
 
@@ -14,6 +14,7 @@
 
 #include "base/large_blocks.h"
 #include "base/prefetch.h"
+#include "base/slabs.h"
 
 #if !HWY_IS_ASAN && !HWY_IS_TSAN
 
@@ -38,24 +39,9 @@ struct Kept {
 };
 constinit thread_local std::array<Kept, kClasses> kept;
 
-// A call also takes a dozen lists of a few kilobytes, of the same sizes as the call before. So a thread keeps one block
-// of each size that comes twice in a row to its place here.
-struct Spare {
-  void* memory = nullptr;
-  size_t bytes = 0;
-};
-constexpr size_t kMostSpareBytes = 8 << 10;
-constinit thread_local std::array<Spare, 61> spares;
-constinit thread_local bool keeps_spares = false;
-
 struct BlockKeeper {
-  BlockKeeper() {
-    kept.fill({.room_bytes = kKeptBytesOfClass});
-    keeps_spares = true;
-  }
+  BlockKeeper() { kept.fill({.room_bytes = kKeptBytesOfClass}); }
   ~BlockKeeper() {
-    keeps_spares = false;
-    for (Spare& spare : spares) std::free(std::exchange(spare, {}).memory);
     for (Kept& some : kept) {
       while (some.first != nullptr) std::free(std::exchange(some.first, some.first->next));
       some.room_bytes = 0;
@@ -79,10 +65,8 @@ struct BlockKeeper {
 }
 
 void* take(size_t bytes) {
-  if (bytes > bytes_of(kClasses - 1)) {
-    Spare& spare = spares[bytes % spares.size()];
-    return spare.bytes == bytes && spare.memory != nullptr ? std::exchange(spare.memory, nullptr) : take_new(bytes);
-  }
+  if (void* const block = take_from_slabs(bytes)) return block;
+  if (bytes > bytes_of(kClasses - 1)) return take_new(bytes);
   const size_t size_class = class_for(bytes);
   Kept& some = kept[size_class];
   if (some.first == nullptr) return take_new(bytes_of(size_class));
@@ -101,23 +85,16 @@ void keep(void* memory, size_t size_class) {
   some.first = new (memory) Block{some.first};
 }
 
-void keep_sized(void* memory, size_t bytes) {
-  if (class_for(bytes) < kClasses || bytes > kMostSpareBytes || memory == nullptr || !keeps_spares)
-    return keep(memory, class_for(bytes));
-  Spare& spare = spares[bytes % spares.size()];
-  if (spare.memory != nullptr) std::free(spare.memory);
-  spare = {spare.bytes == bytes ? memory : nullptr, bytes};
-  if (spare.memory == nullptr) std::free(memory);
-}
-
 }  // namespace
 }  // namespace kestrel
 
 // The forms for arrays and without exceptions call these. The aligned ones go straight to the C library.
 void* operator new(size_t bytes) { return kestrel::take(bytes); }
 void operator delete(void* memory) noexcept {
-  kestrel::keep(memory, kestrel::class_within(malloc_usable_size(memory)));
+  if (!kestrel::give_to_slabs(memory)) kestrel::keep(memory, kestrel::class_within(malloc_usable_size(memory)));
 }
-void operator delete(void* memory, size_t bytes) noexcept { kestrel::keep_sized(memory, bytes); }
+void operator delete(void* memory, size_t bytes) noexcept {
+  if (!kestrel::give_to_slabs(memory)) kestrel::keep(memory, kestrel::class_for(bytes));
+}
 
 #endif

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/slabs.h"
 #include "net/asio/asio_loop.h"
 
 namespace kestrel::net {
@@ -23,7 +24,10 @@ std::unique_ptr<AsioLoop> make_loop_with_room_for_sockets(const Credentials& cre
 }  // namespace
 
 LoopThread::LoopThread(const std::string& name, const Credentials& credentials)
-    : loop_(make_loop_with_room_for_sockets(credentials)), thread_([this] { loop_->run(); }) {
+    : loop_(make_loop_with_room_for_sockets(credentials)), thread_([this] {
+        const SlabUser slab_user;
+        loop_->run();
+      }) {
   constexpr size_t kLongestName = 15;
   pthread_setname_np(thread_.native_handle(), name.substr(0, kLongestName).c_str());
 }
