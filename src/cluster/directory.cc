@@ -84,6 +84,9 @@ class Directory::Link {
     if (const pb::Node* seen = known->find(options_.self.name())) heartbeat.mutable_node()->set_team(seen->team());
     heartbeat.set_map(options_.map_id);
     for (const auto& reporter : reporters_) reporter(*heartbeat.mutable_report());
+    has_worked_ |= !heartbeat.report().regions().empty();
+    if (!has_worked_ && !options_.last_share.regions().empty())
+      *heartbeat.mutable_report()->mutable_last_share() = options_.last_share;
     drop_known_shapes(*heartbeat.mutable_report(), *known);
     // A leader that has just started has no snapshot yet to learn it from.
     heartbeat.mutable_report()->set_cluster_level(std::max(heartbeat.report().cluster_level(), known->level()));
@@ -213,6 +216,7 @@ class Directory::Link {
   std::function<std::vector<std::string>()> members_ = [] { return std::vector<std::string>{}; };
   uint64_t start_;
   uint64_t sequence_ = 0;
+  bool has_worked_ = false;
   uint32_t missed_views_ = 0;
   uint64_t peers_asked_ = 0;
   std::vector<std::string> named_by_peer_;
@@ -234,6 +238,8 @@ Directory::~Directory() = default;
 const pb::Node& Directory::self() const { return link_->options().self; }
 
 const std::vector<std::string>& Directory::ingest_urls() const { return link_->options().ingest_urls; }
+
+const pb::Share& Directory::last_share() const { return link_->options().last_share; }
 
 void Directory::add_reporter(std::function<void(pb::Report&)> reporter) { link_->add_reporter(std::move(reporter)); }
 

@@ -25,6 +25,8 @@ struct DirectoryOptions {
   std::optional<Duration> calm_period;
   std::shared_ptr<const net::ClusterId> cluster = std::make_shared<net::ClusterId>(0);
   FeatureLevel level = kOwnFeatureLevel;
+  // What a query node served before it restarted. The leader gives that back.
+  pb::Share last_share;
 };
 
 // A node's link to the cluster: it sends the node's report to the leader five times a second, and keeps the view
@@ -40,6 +42,7 @@ class Directory : public ViewSource {
 
   const pb::Node& self() const;
   const std::vector<std::string>& ingest_urls() const;
+  const pb::Share& last_share() const;
   const Leadership& leadership() const { return leadership_; }
 
   // `reporter` adds a role's part to each report. It runs on the directory's loop, must not block, and is never

@@ -20,11 +20,15 @@ class Arrival {
   // After this time it waits only for those of its own regions that nobody else serves.
   static constexpr Duration kLongest = 30s;
 
+  // A node that serves the regions which it had before a restart need wait for no more.
+  explicit Arrival(cluster::pb::Share last_share = {}) : last_share_(std::move(last_share)) {}
+
   void observe(const cluster::ClusterView& view, std::string_view name, Instant now);
   // Stays true once it is.
   bool is_over() const { return over_; }
 
  private:
+  cluster::pb::Share last_share_;
   std::optional<Instant> began_;
   Instant changed_;
   std::vector<RegionId> regions_;

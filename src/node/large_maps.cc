@@ -8,6 +8,7 @@
 
 #include "base/memory.h"
 #include "base/remove_file.h"
+#include "cluster/share.h"
 #include "map/map_file.h"
 #include "map/paging/pager.h"
 #include "node/map_neighbours.h"
@@ -33,6 +34,11 @@ void leave_memory(const map::Map& map) {
 std::error_code remove_parts(const fs::path& file) {
   std::ifstream{file}.close();
   return remove_file(file);
+}
+
+void hold_share(const map::Library& library, const cluster::pb::Share& share) {
+  const Result<map::Map> map = library.find(share.map());
+  if (map && map->pager() != nullptr) map->pager()->hold_only(*map, cluster::regions_in(share, map->regions().size()));
 }
 
 bool is_due(Instant& last, Duration period) {
@@ -164,8 +170,10 @@ bool LargeMaps::should_read_back(const map::Library& library) {
   return held < use.available && held + use.allocated < use.limit;
 }
 
-void LargeMaps::tend(const map::Library& library, const cluster::ViewPtr& view, const std::string& node_name) {
-  if (!in_parts_ || view->empty()) return;
+void LargeMaps::tend(const map::Library& library, const cluster::Directory& directory) {
+  if (!in_parts_) return;
+  const cluster::ViewPtr view = directory.view();
+  if (view->empty()) return hold_share(library, directory.last_share());
   sources_->set_view(view);
   const bool shares = is_due(shared_at_, kSharePeriod);
   const bool sweeps = is_due(swept_at_, kSweepPeriod);
@@ -175,7 +183,7 @@ void LargeMaps::tend(const map::Library& library, const cluster::ViewPtr& view, 
     map::Pager* const pager = map ? map->pager() : nullptr;
     if (pager == nullptr) continue;
     const MapKey key = key_of_map(id);
-    pager->hold_only(*map, view->places(key) ? view->regions_of(node_name, key) : std::vector<RegionId>{});
+    pager->hold_only(*map, view->places(key) ? view->regions_of(directory.self_name(), key) : std::vector<RegionId>{});
     if (const auto store = shares ? better_store(id) : nullptr) pager->file().move_to(store);
     if (sweeps) pager->file().sweep();
     if (reads_back) pager->file().read_back(kReadBackBytes);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/directory.h"
 #include "map/library.h"
 #include "node/page_sources.h"
 
@@ -44,8 +45,8 @@ class LargeMaps {
   void remove(const std::string& map_id);
 
   // Holds the node's regions, reads back what has been evicted of them, lets go of the rest in time, and keeps to the
-  // neighbours' files. For one thread.
-  void tend(const map::Library& library, const cluster::ViewPtr& view, const std::string& node_name);
+  // neighbours' files. Until there is a view, it holds those of the last share. For one thread.
+  void tend(const map::Library& library, const cluster::Directory& directory);
 
  private:
   std::optional<map::pb::Index> kept_index(const std::string& map_id) const;

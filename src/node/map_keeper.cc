@@ -109,7 +109,7 @@ void MapKeeper::run(const std::stop_token& stop) {
 Result<> MapKeeper::tend(const std::stop_token& stop) {
   const cluster::pb::Maps maps = known_maps();
   describe_shapes(maps);
-  folder_.large_maps().tend(folder_.library(), directory_.view(), directory_.self().name());
+  folder_.large_maps().tend(folder_.library(), directory_);
   if (maps.as_of() == 0) {
     // Most likely the one to serve. After a power cut it takes seconds to read, and so does the store to open.
     folder_.reopen_newest();

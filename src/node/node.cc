@@ -74,6 +74,7 @@ cluster::DirectoryOptions directory_options(const NodeOptions& options, const ma
   directory.self.set_zone(options.zone);
   directory.self.set_threads(options.threads);
   directory.self.set_max_segments(options.max_segments);
+  if (options.role == cluster::pb::QUERY) directory.last_share = read_last_share(options.ingest.data);
   for (const RegionId region : map.regions()) directory.region_segments.push_back(map.region(region).segments.size());
   return directory;
 }
@@ -159,6 +160,8 @@ void Node::start_role(NodeOptions& options) {
                                             options.ingest.max_memory, options.follows_none});
   } else {
     drain_mark_.emplace(options.ingest.data, directory_);
+    share_writer_.emplace(options.ingest.data, directory_);
+    arrival_ = Arrival{directory_.last_share()};
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();
     options.query.votes = this_voter_.votes();

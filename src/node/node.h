@@ -14,6 +14,7 @@
 #include "node/arrival.h"
 #include "node/callers_file.h"
 #include "node/drain_mark.h"
+#include "node/last_share.h"
 #include "node/map_keeper.h"
 #include "node/map_server.h"
 #include "node/symptoms.h"
@@ -106,6 +107,7 @@ class Node {
   }};
   std::optional<Witness> witness_;
   std::optional<DrainMark> drain_mark_;
+  std::optional<ShareWriter> share_writer_;
   std::optional<store::ClusterFinder> cluster_finder_;
   std::optional<MapServer> map_server_;
   std::optional<MapKeeper> map_keeper_;

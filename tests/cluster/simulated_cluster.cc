@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/share.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -47,8 +49,24 @@ class SimulatedCluster::Program {
     std::erase_if(ready_at_, [&](const auto& entry) { return !std::ranges::binary_search(mine, entry.first); });
     const bool is_in_turn = cluster_.shape_.loading_a_segment > 0s && directory.self().role() == pb::QUERY;
     const Instant ready_at = is_in_turn ? Instant::max() : cluster_.world.now() + kLoadingTime;
-    for (const RegionId region : mine) cluster_.moves += ready_at_.emplace(region, ready_at).second;
+    for (const RegionId region : mine) {
+      if (ready_at_.emplace(region, ready_at).second) count_move(region);
+    }
     if (is_in_turn) load_in_turn(mine);
+    write_share(view);
+  }
+
+  void count_move(RegionId region) {
+    ++cluster_.moves;
+    if (directory.self().role() != pb::QUERY) return;
+    const uint32_t segments = cluster_.options_.region_segments[region.value];
+    cluster_.loaded_segments += segments;
+    if (std::ranges::count(directory.last_share().regions(), region.value) == 0) cluster_.fetched_segments += segments;
+  }
+
+  void write_share(const ClusterView& view) {
+    if (directory.self().role() != pb::QUERY) return;
+    if (std::optional<pb::Share> share = share_to_keep(view, directory.self().name())) conditions_.share = *share;
   }
 
   void load_in_turn(std::vector<RegionId> regions) {
@@ -164,8 +182,10 @@ void SimulatedCluster::add_node(pb::Role role, int index) {
   if (!shape_.zones.empty()) self.set_zone(shape_.zones.substr(index % shape_.zones.size(), 1));
   self.set_threads(kThreads);
   self.set_max_segments(shape_.max_segments);
-  machines_.push_back(&world.add_machine(
-      self.url(), [this, options](Machine& own) { return std::make_shared<Program>(*this, own, options); }));
+  machines_.push_back(&world.add_machine(self.url(), [this, options](Machine& own) mutable {
+    options.last_share = conditions[options.self.name()].share;
+    return std::make_shared<Program>(*this, own, options);
+  }));
 }
 
 void SimulatedCluster::cut_off(const std::vector<Machine*>& side) {

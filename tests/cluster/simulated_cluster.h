@@ -56,6 +56,8 @@ struct Conditions {
   double hops_per_second = 0;
   // The load of an owner. That of calls is made anew at each step.
   std::map<RegionId, double> matching;
+  // What a query node has written down for its next start.
+  pb::Share share;
   enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
 };
 
@@ -117,6 +119,9 @@ class SimulatedCluster {
   std::vector<std::string> members;
   // Regions that nodes have begun to load or to own.
   uint64_t moves = 0;
+  // The segments of the regions that query nodes have loaded, and of those that were not in a node's last share.
+  uint64_t loaded_segments = 0;
+  uint64_t fetched_segments = 0;
   // Times that the client would have sent a call to a running node that does not hold the region.
   uint64_t misrouted = 0;
 

@@ -204,6 +204,24 @@ class MapParts(PartsCluster):
         self.cluster.start(self.queries)
         self.assertEqual(self.answers(), self.expected)
 
+    def test_4_when_all_restart_each_query_node_gets_the_regions_that_its_folder_names(self):
+        def regions_by_node():
+            status = self.cluster.command("status", "--json", "--url", self.cluster.urls(["ingest-0"])).stdout
+            replicas = [region.get("replicas", []) for region in json.loads(status or "{}").get("regions", [])]
+            return [{at for at, names in enumerate(replicas) if name in names} for name in self.queries]
+
+        shares = [self.cluster.nodes[name].data / "share" for name in self.queries]
+        wait_for("the shares", lambda: all(regions_by_node()) and all(map(Path.exists, shares)))
+        before = regions_by_node()
+        self.cluster.stop(self.cluster.everyone())
+        # Each node gets another's file, so that no dealing by name could give the same result.
+        contents = [share.read_bytes() for share in shares]
+        for share, content in zip(shares, contents[1:] + contents[:1]):
+            share.write_bytes(content)
+        self.cluster.start(self.cluster.everyone())
+        self.assertEqual(self.answers(), self.expected)
+        self.assertEqual(regions_by_node(), before[1:] + before[:1])
+
     def test_5_staging_again_brings_back_a_map_of_which_only_parts_are_left(self):
         stage = ["map", "stage", self.next_map, "--url", self.cluster.urls(["ingest-0"]), "--timeout", "60"]
         self.assertEqual(self.cluster.command(*stage).returncode, 0)

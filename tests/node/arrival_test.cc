@@ -32,6 +32,20 @@ TEST_F(Arriving, LastsWhileRegionsKeepComing) {
   EXPECT_TRUE(arrival.is_over());
 }
 
+TEST_F(Arriving, EndsAtOnceWhenTheNodeServesWhatItHadBeforeARestart) {
+  cluster::pb::Share share;
+  share.set_map(test::query_view({"http://a:1"}, {{0}}).layout().map());
+  for (const uint32_t region : {0, 1, 2}) share.add_regions(region);
+  arrival = Arrival{share};
+  hold_for(2, 1s);
+  has_bare_region = true;
+  hold_for(3, 1s);
+  EXPECT_FALSE(arrival.is_over());
+  has_bare_region = false;
+  hold_for(3, 100ms);
+  EXPECT_TRUE(arrival.is_over());
+}
+
 TEST_F(Arriving, EndsForANodeThatIsGivenNothing) {
   hold_for(0, 2s);
   EXPECT_TRUE(arrival.is_over());

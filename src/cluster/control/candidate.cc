@@ -92,9 +92,11 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   response.set_leader_is_fit(fit_since_.has_value());
   response.set_leader_is_resting(is_resting_);
   const ClusterView& view = controller_->view();
-  // A node that has just come back would take a view without it as an order to drop its regions.
-  if (view.term() == term_ && view.find(heartbeat.node().name()) != nullptr) {
-    if (const pb::Node* source = view_source(view, roster_.members().at(heartbeat.node().name()), heartbeat)) {
+  const Member& member = roster_.members().at(heartbeat.node().name());
+  // A node that has just come back would take a view that was planned without it as an order to drop its regions.
+  const bool is_planned_for = !heartbeat.report().has_last_share() || member.called_start == member.start;
+  if (view.term() == term_ && is_planned_for && view.find(heartbeat.node().name()) != nullptr) {
+    if (const pb::Node* source = view_source(view, member, heartbeat)) {
       response.set_view_source(source->url());
     } else {
       *response.mutable_view() = view.to_wire(heartbeat.known_layout_hash());

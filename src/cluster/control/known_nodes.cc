@@ -127,6 +127,7 @@ std::vector<const Member*> KnownNodes::call_roll(Instant now, const std::set<std
     const bool was_alive = std::exchange(member.alive, is_alive);
     member.newcomer = member.alive && !was_alive;
     member.index = living.size();
+    member.called_start = member.start;
     member.node.set_draining(drained.contains(name) || (member.alive && member.report.stopping()));
     if (member.alive) living.push_back(&member);
   }

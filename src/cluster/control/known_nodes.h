@@ -42,6 +42,7 @@ struct Member {
   bool alive = false;
   bool newcomer = false;  // It was not alive at the one before.
   NodeIndex index = 0;    // Among the living.
+  uint64_t called_start = 0;
   // The regions that the leader has found this node slow to seal. The value says whether sealing has stopped
   // altogether.
   std::map<std::pair<MapKey, RegionId>, bool> slow_on;

@@ -10,7 +10,8 @@ namespace kestrel::cluster {
 
 // Decides which query nodes hold each region. A region goes to one member of every team, to further members where its
 // calls repay that, and to at least three nodes in all. The planner does no I/O. It needs no state from an earlier
-// leader, because a node that it sees for the first time keeps the regions that it reports. The rules are in copies/.
+// leader, because a node that it sees for the first time keeps the regions that it reports, or that it had before a
+// restart. The rules are in copies/.
 class ReplicaPlanner {
  public:
   ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments);
@@ -22,10 +23,13 @@ class ReplicaPlanner {
 
  private:
   void place(Ledger& ledger, const Teams& teams);
-  void adopt_holdings(const Member& newcomer, Instant now);
+  void welcome(const Member& newcomer, Instant now);
+  std::vector<RegionId> former_regions(const Member& newcomer) const;
 
+  MapKey map_;
   IdVector<RegionId, ReplicaSet> regions_;
-  bool has_planned_ = false;
+  // Of the nodes in the last step.
+  std::map<const Member*, uint64_t> starts_;
   std::map<TeamId, FurtherCopies> further_;
   Repacking repacking_;
 };

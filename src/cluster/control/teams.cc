@@ -140,6 +140,8 @@ std::map<std::string, Teams::Team> Teams::seat_in_camps(Members living) {
     if (member->node.role() != pb::QUERY) continue;
     const auto known = before.find(member);
     seats_[member] = known != before.end() ? known->second : Seat{member->node.team(), ++joinings_};
+    // Nodes that come back one by one are put together for a moment, but their regions fit the teams that they had.
+    if (member->report.has_last_share()) seats_[member].team = member->report.last_share().team();
     if (!member->node.draining()) zones[member->node.zone()].push_back(member);
   }
   camps_of_ids_.clear();

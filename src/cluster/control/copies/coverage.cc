@@ -8,6 +8,7 @@ namespace kestrel::cluster {
 namespace {
 
 void add_spare_copy(Ledger& ledger, ReplicaSet& set, size_t copies) {
+  if (ledger.awaits_holder(set)) return;
   const auto in_further = [&](const Domains& domains) -> const Member* {
     const std::set<std::string_view> used = set.spread_over(domains);
     if (used.size() >= std::min(copies, domains.enough)) return nullptr;
@@ -60,7 +61,7 @@ void make_room_for_second_copy(Ledger& ledger, const ReplicaSet& set) {
 
 void cover(Ledger& ledger) {
   for (ReplicaSet* set : ledger.largest_first()) {
-    if (ledger.team_copies(*set) > 0) continue;
+    if (ledger.team_copies(*set) > 0 || ledger.awaits_holder(*set)) continue;
     if (const Member* taker = ledger.emptiest(ledger.team(), *set)) {
       ledger.give(*set, taker).fills_gap = true;
     } else if (ledger.team().size() > 1) {
@@ -82,12 +83,13 @@ void add_spare_copies(Ledger& ledger) {
   }
 }
 
-void cancel_needless_loads(Ledger& ledger) {
+void dismiss_stand_ins(Ledger& ledger) {
   for (const Member* member : ledger.team()) {
     for (ReplicaSet* set : ledger.stock(member).sets) {
       if (!ledger.keeps(member, *set) || ledger.team_copies(*set) < 2) continue;
       const Holder& holder = *set->find(member);
-      if (holder.fills_gap && !holder.loaded_at && ledger.is_surplus(member, *set)) ledger.release(*set, member);
+      const bool is_needless = holder.is_relieved || (holder.fills_gap && !holder.loaded_at);
+      if (is_needless && ledger.is_surplus(member, *set)) ledger.release(*set, member);
     }
   }
 }

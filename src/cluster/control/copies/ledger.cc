@@ -25,6 +25,7 @@ Ledger::Ledger(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant n
     map_segments_ += set->segments;
     for (const Holder& holder : set->holders) tally(*set, holder);
   }
+  has_new_taker_ = std::ranges::any_of(takers_, [&](const Member* taker) { return !stock(taker).has_loaded; });
   // Two zones that carry the calls of three need their cores and memory for those. Third copies wait for a lull.
   is_lull_ = !(mean_load(takers_) > kLull);
   least_replicas_ = std::min(zones_.enough == 2 && !is_lull_ ? 2 : kLeastReplicas, takers_.size());
@@ -60,7 +61,8 @@ void Ledger::tally(ReplicaSet& set, const Holder& holder) {
   own.held += set.segments;
   own.busy += holder.usual_load.threads();
   own.kept += holder.outgoing ? 0 : set.segments;
-  own.has_loaded |= !holder.outgoing && holder.loaded_at;
+  own.has_loaded |= holder.has_stored();
+  own.is_returning |= holder.counts() && holder.missed_since && !holder.loaded_at;
   own.loads_slowly |= holder.took_to_load() > timers::kSnapshotPeriod;
   own.is_loading |= !holder.outgoing && !holder.serving;
   own.is_stuck |= !holder.outgoing && holder.stuck;
@@ -72,8 +74,20 @@ double Ledger::mean_load(const Team& team) const {
   return sum / static_cast<double>(team.size());
 }
 
+// A node that is new has most likely come in the other's place.
+bool Ledger::awaits_holder(const ReplicaSet& set) const {
+  const auto is_awaited = [&](const auto& absence) { return now_ < absence.second.awaited_until; };
+  if (has_new_taker_ || std::ranges::none_of(set.absences, is_awaited)) return false;
+  const auto is_spread = [&](const Domains& domains) {
+    return set.spread_over(domains).size() >= std::min(kLeastWhileAwaiting, domains.enough);
+  };
+  const size_t loaded = std::ranges::count_if(set.holders, [](auto& one) { return one.counts() && one.loaded_at; });
+  return loaded >= kLeastWhileAwaiting && is_spread(zones_) && is_spread(machines_);
+}
+
 bool Ledger::may_take(const Member* member, const ReplicaSet& set) const {
-  return stock(member).holds[set.region] == Hold::kNone && set.report_by(*member) == nullptr;
+  const Stock& own = stock(member);
+  return own.holds[set.region] == Hold::kNone && !own.is_returning && set.report_by(*member) == nullptr;
 }
 
 bool Ledger::has_room(const Member* member, const ReplicaSet& set) const {

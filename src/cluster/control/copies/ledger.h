@@ -9,6 +9,9 @@ using Team = Teams::Team;
 // The share of the nodes' threads that is busy in a lull.
 constexpr double kLull = 0.1;
 
+// The copies that a region must have while one of its holders is awaited.
+constexpr size_t kLeastWhileAwaiting = 2;
+
 // Whether the region would be in as many of the domains without this member's copy.
 bool stays_spread(const Member* without, const ReplicaSet& set, const Domains& domains);
 
@@ -26,7 +29,10 @@ class Ledger {
     double kept = 0;   // Without the regions that are on their way out.
     double limit = 0;  // It holds more only if its team would otherwise lack a region.
     double busy = 0;   // Threads.
+    // Regions that it has come back with count.
     bool has_loaded = false;
+    // It is loading those.
+    bool is_returning = false;
     bool loads_slowly = false;
     bool is_loading = false;
     bool is_stuck = false;
@@ -52,7 +58,10 @@ class Ledger {
   // The share of its threads that this map usually keeps busy.
   double load(const Member* member) const { return stock(member).busy / member->threads(); }
   double mean_load(const Team& team) const;
-  // A node that still reports a region is about to drop it, and its report would pass for having loaded it again.
+  // Whether the region can do without a new copy for now, as a node that has stopped is likely to bring one back.
+  bool awaits_holder(const ReplicaSet& set) const;
+  // A node that still reports a region is about to drop it, and its report would pass for having loaded it again. One
+  // that has come back loads its own regions first, as the nodes that had the others may be about to come too.
   bool may_take(const Member* member, const ReplicaSet& set) const;
   // Whether the region is in too few zones, and the member's would be one more.
   bool adds_zone(const Member* member, const ReplicaSet& set) const;
@@ -88,6 +97,7 @@ class Ledger {
   Team team_;
   size_t least_replicas_ = 0;
   bool is_lull_ = true;
+  bool has_new_taker_ = false;
   double map_segments_ = 0;
   std::vector<ReplicaSet*> largest_first_;
   Domains zones_{&pb::Node::zone};
