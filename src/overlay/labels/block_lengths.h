@@ -14,15 +14,6 @@
 
 namespace kestrel::overlay {
 
-// This says where a gate leads.
-struct Gate {
-  static constexpr uint16_t kNoLeaf = UINT16_MAX;
-
-  // Counted within the block. None if the gate leaves the block, or ends where no segment starts.
-  uint16_t leaf = kNoLeaf;
-  uint16_t entry = 0;
-};
-
 // A view of one leaf's part. It starts with a word for each entry, which is that segment as a LeafExits number.
 template <typename Word>
 struct BasicLeafLengths {
@@ -60,7 +51,18 @@ struct BlockLengths {
 std::optional<LengthsShape> shape_of_lengths(const Cell& root, const Cell& block, size_t first_length,
                                              std::vector<LeafPart>& parts);
 
-// Writes the lengths of one of the plan's blocks into the rest of its `inside`, and spills up to a cache line.
-void make_lengths(uint8_t* inside, const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena);
+// Returns BlockPlan::gates, for a plan that has all the rest.
+std::vector<Gate> join_gates(const BlockPlan& plan);
+
+// A block's inside in earlier labels of the same plan, and the words of their costs. Both are null if there are none.
+struct EarlierInside {
+  const uint8_t* inside = nullptr;
+  const uint32_t* words = nullptr;
+};
+
+// Writes the lengths of one of the plan's blocks into the rest of its `inside`, and spills up to a cache line. The
+// parts of leaves whose weights have not changed are copied.
+void make_lengths(uint8_t* inside, const BlockPlan& plan, uint32_t block, const RegionCosts& costs,
+                  EarlierInside earlier, Arena& arena);
 
 }  // namespace kestrel::overlay

@@ -87,7 +87,9 @@ class BlockLister {
     plan_.insides.push_back({{static_cast<uint32_t>(&unit - units_), static_cast<uint32_t>(last - &unit + 1)},
                              {first_leaf, static_cast<uint32_t>(plan_.leaves.size() - first_leaf)},
                              static_cast<uint32_t>(inside_bytes_),
-                             plan_.with_lengths && lengths ? *lengths : LengthsShape{}});
+                             plan_.with_lengths && lengths ? *lengths : LengthsShape{},
+                             gates_});
+    gates_ += plan_.insides.back().lengths.gates;
     plan_.length_bytes += lengths ? Block::lines(lengths->bytes()) : 0;
     size_t most_bytes = block.columns();
     for (const Boundary by : {kExits, kEntries})
@@ -122,6 +124,7 @@ class BlockLister {
   BlockPlan& plan_;
   // This counts the bytes inside the block that is being added.
   size_t inside_bytes_ = 0;
+  uint32_t gates_ = 0;
 };
 
 std::vector<Blocks::LeafStarts> index_leaves(const std::vector<BlockLeaf>& leaves, IdRange<SegmentId> segments) {
@@ -159,6 +162,7 @@ BlockPlan::BlockPlan(const CellTree& tree, uint32_t block_segments, bool with_le
   const size_t snapshot_bytes =
       Heap::room_for(bytes + line_bytes) + most_label_bytes + (with_lengths ? length_bytes : 0);
   fits &= snapshot_bytes <= Heap::kMostBytes;
+  if (with_lengths && fits) gates = join_gates(*this);
   heaps = std::make_unique<HeapSource>(snapshot_bytes, Heap::Kind::kLabels);
 }
 
@@ -172,7 +176,7 @@ bool LabelLayout::is_worth_labelling() const {
 }
 
 bool LabelLayout::has_lengths() const { return plan_->with_lengths; }
-size_t LabelLayout::bytes() const { return plan_->bytes; }
+size_t LabelLayout::bytes() const { return plan_->bytes + bytes_of(plan_->gates); }
 size_t LabelLayout::most_label_bytes() const { return plan_->bytes + plan_->line_bytes + plan_->most_label_bytes; }
 size_t LabelLayout::length_bytes() const { return plan_->length_bytes; }
 

@@ -187,6 +187,15 @@ struct Blocks {
   LeafExits leaf_exits;
 };
 
+// This says where a gate leads.
+struct Gate {
+  static constexpr uint16_t kNoLeaf = UINT16_MAX;
+
+  // Counted within the block. None if the gate leaves the block, or ends where no segment starts.
+  uint16_t leaf = kNoLeaf;
+  uint16_t entry = 0;
+};
+
 // This gives the shape of one block's lengths, which block_lengths.h describes.
 struct LengthsShape {
   size_t bytes() const { return table + kLabelBytes * gates * exits; }
@@ -212,6 +221,7 @@ struct BlockPlan {
     uint32_t bytes = 0;
     // Empty unless it has lengths.
     LengthsShape lengths;
+    uint32_t first_gate = 0;
   };
 
   uint32_t block_segments;
@@ -223,12 +233,13 @@ struct BlockPlan {
   std::vector<Blocks::LeafStarts> leaf_starts;
   std::vector<BlockLink> links;
   std::vector<BlockLink> exits;
-  // Empty unless it has lengths.
+  // These two are empty unless it has lengths. Snapshots keep no copy of the gates.
   std::vector<LeafPart> leaf_parts;
+  std::vector<Gate> gates;
   LeafExits leaf_exits;
   // False if an index has overflowed.
   bool fits = true;
-  // This is the size of the arrays above, except for the leaves' parts, which count as lengths.
+  // This is the size of the arrays above, except for the gates, and the leaves' parts, which count as lengths.
   size_t bytes = 0;
   // The kept lines take so many bytes.
   size_t line_bytes = 0;

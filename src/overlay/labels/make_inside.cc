@@ -104,7 +104,8 @@ static void make_tables(auto&&... arguments) { KESTREL_DISPATCH(make_tables)(arg
 
 }  // namespace kernels
 
-const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, Arena& arena) {
+const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCosts& costs, EarlierInside earlier,
+                           Arena& arena) {
   const BlockPlan::Inside inside = plan.insides[block];
   const Unit& unit = costs.layout().tree().units[inside.units.first];
   const CellCosts cell{costs.cells() + unit.cells.first, costs.words()};
@@ -114,7 +115,7 @@ const uint8_t* make_inside(const BlockPlan& plan, uint32_t block, const RegionCo
   prefetch_exactly(times, size_t{entries} * exits * sizeof(uint32_t));
   kernels::make_tables(bytes, plan.leaves.data() + inside.leaves.first, cell, arena);
   kernels::copy_transposed({reinterpret_cast<uint32_t*>(bytes), entries}, {times, exits}, {exits, entries});
-  if (plan.with_lengths) make_lengths(bytes, plan, block, costs, arena);
+  if (plan.with_lengths) make_lengths(bytes, plan, block, costs, earlier, arena);
   return bytes;
 }
 

@@ -215,7 +215,10 @@ class Labeller {
 
   void store_inside(uint32_t block, Arena& arena) {
     const BlockPlan::Inside inside = plan_.insides[block];
-    Heap::Piece piece = keep(make_inside(plan_, block, costs_, arena), inside.bytes_with_lengths());
+    EarlierInside earlier;
+    if (previous_ != nullptr)
+      earlier = {reinterpret_cast<const uint8_t*>(previous_->parts().insides[block]->get()), previous_->words()};
+    Heap::Piece piece = keep(make_inside(plan_, block, costs_, earlier, arena), inside.bytes_with_lengths());
     const Cell* cell = blocks_[block].cell;
     for (BlockLeaf& leaf : std::span{leaves_ + inside.leaves.first, inside.leaves.size}) {
       while (cell->kind != Cell::kLeaf || cell->segments.empty()) ++cell;
