@@ -147,6 +147,8 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
   }
   const Duration gives_way_for = costs_.gives_way_for(workload);
   context.is_large = true;
+  const bool may_have_age = exchange.session().multiplexed;
+  context.came = may_have_age ? Origin::came_by(exchange.request().headers, exchange.arrived()) : exchange.arrived();
   if (!context.caller_gone) context.caller_gone = exchange.watch_caller();
   Pool& pool = pools_.at(static_cast<size_t>(lane));
   pool.queue.add(context, gives_way_for,
@@ -156,14 +158,32 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
                    exchange.note_wait(context.admitted - since);
                    if (!thread) return void(work(error_of(thread), context));
                    Worker& worker = *pool.workers[*thread];
-                   run(worker, context, [&] {
-                     const Duration start = processor_time_of_thread();
-                     const bool is_whole = work(&worker.engine, context);
-                     const Duration spent = processor_time_of_thread() - start;
-                     context.caller->add_work(spent);
-                     if (is_whole) costs_.note(workload, spent);
-                   });
+                   Duration spent{};
+                   run_large(worker, context, workload, spent, [&] { return work(&worker.engine, context); });
+                   Engine::Step step = worker.engine.take_step();
+                   if (!step) return;
+                   pool.queue.go_on_in_steps(
+                       *thread, [this, &worker, context, workload, spent, step = std::move(step)]() mutable {
+                         context.admitted = BootClock::now();
+                         // A step that throws is the last.
+                         Engine::Progress progress = Engine::Progress::kAwaitsOthers;
+                         run_large(worker, context, workload, spent,
+                                   [&] { return (progress = step()) == Engine::Progress::kAnswered; });
+                         return progress == Engine::Progress::kGoesOn;
+                       });
                  });
+}
+
+void QueryRole::run_large(Worker& worker, const Context& context, const Workload& workload, Duration& spent,
+                          std::invocable auto work) {
+  run(worker, context, [&] {
+    const Duration start = processor_time_of_thread();
+    const bool is_whole = work();
+    const Duration took = processor_time_of_thread() - start;
+    context.caller->add_work(took);
+    spent += took;
+    if (is_whole) costs_.note(workload, spent);
+  });
 }
 
 // A piece of another node's call has been admitted there, so it is refused only from a line that is far behind.

@@ -132,6 +132,9 @@ class QueryRole {
   void run_here(Worker& worker, const Context& context, std::invocable auto work) {
     context.caller->add_work(run(worker, context, work));
   }
+  // For a large call's work, or a step of that, which returns whether all is done. It adds its time to `spent`.
+  void run_large(Worker& worker, const Context& context, const Workload& workload, Duration& spent,
+                 std::invocable auto work);
   Duration note_work(Worker& worker, const Context& context);
   template <typename In, typename Out, typename F>
   void take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work);

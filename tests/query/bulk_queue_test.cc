@@ -75,6 +75,81 @@ TEST_F(BulkLine, ACallGivesWayOnlyToThoseThatComeInItsTime) {
   EXPECT_EQ(order, "abcd");
 }
 
+Context patient_since(Instant came) {
+  Context context = kPatient;
+  context.came = came;
+  return context;
+}
+
+TEST_F(BulkLine, CallsGoInTheOrderInWhichTheyCameToTheirFirstNodes) {
+  std::string order;
+  std::latch done{3};
+  const Instant start = BootClock::now();
+  for (const char name : {'c', 'a', 'b'}) {
+    queue_.add(patient_since(start - ('z' - name) * 1s), 0s, [&, name](const Result<size_t>&) {
+      order += name;
+      done.count_down();
+    });
+  }
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(order, "abc");
+}
+
+TEST_F(BulkLine, ACallInStepsLetsItsLoopTurnAndOneOlderCallAtATimeGoFirst) {
+  std::string order;
+  std::latch done{4};
+  const Instant start = BootClock::now();
+  // Each has three steps, and does `meanwhile` in the first.
+  const auto add = [&](char name, const std::function<void()>& meanwhile) {
+    queue_.add(patient_since(start - ('z' - name) * 1s), 0s, [&, name, meanwhile](const Result<size_t>& thread) {
+      queue_.go_on_in_steps(*thread, [&, name, meanwhile, left = 3]() mutable {
+        order += name;
+        if (left == 3) meanwhile();
+        if (--left == 0) done.count_down();
+        return left > 0;
+      });
+    });
+  };
+  add('c', [&] {
+    first_.loop().post([&] { order += '.'; });
+    add('d', [] {});
+    add('b', [&] { add('a', [] {}); });
+  });
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(order, "c.bbbaaaccddd");
+}
+
+TEST_F(BulkLine, ACallerPaysForItsStepsAndItsAgeGainsItNothingOverAnother) {
+  net::Caller modest{"modest", 1};
+  Context newer = kPatient;
+  newer.caller = &modest;
+  std::string order;
+  std::latch done{3};
+  const auto run = [&](char name) {
+    return [&, name](const Result<size_t>&) {
+      order += name;
+      done.count_down();
+    };
+  };
+  queue_.add(patient_since(BootClock::now() - 2s), 0s, [&](const Result<size_t>& thread) {
+    queue_.go_on_in_steps(*thread, [&] {
+      std::this_thread::sleep_for(100ms);
+      queue_.add(newer, 0s, run('m'));
+      run('s')(0);
+      return false;
+    });
+  });
+  queue_.add(patient_since(BootClock::now() - 1s), 0s, run('o'));
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(order, "smo");
+}
+
 TEST_F(BulkLine, TakesABurstButNoMoreOnceItIsSlow) {
   for (size_t call = 0; call < 2 * BulkQueue::kMostInSlowLine; ++call) EXPECT_TRUE(offer());
   std::this_thread::sleep_for(BulkQueue::kSlowAfter + 1ms);

@@ -73,15 +73,27 @@ struct TestNode {
       note_origin(call.exchange());
       const StagedPtr staged = shelf.find(call.request().snapshot());
       if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
-      engine.answer_share(call.request(), staged, Context::of(call.exchange(), Urgency::kExempt),
-                          [this, call](Result<v1::BatchResponse> results) {
-                            if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
-                            call.reply(results);
-                          });
+      Context own = Context::of(call.exchange(), Urgency::kExempt);
+      own.is_large = call.request().bulk();
+      share_came = Origin::came_by(*own.headers, own.arrived);
+      engine.answer_share(call.request(), staged, own, [this, call](Result<v1::BatchResponse> results) {
+        if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
+        call.reply(results);
+      });
+      take_steps(engine.take_step());
     });
     server.start(router);
   }
   ~TestNode() { server.stop(); }
+
+  // One in each turn, as a BulkQueue does.
+  void take_steps(Engine::Step step) {
+    if (!step) return;
+    server.loop(0).post([this, step = std::move(step)]() mutable {
+      ++steps;
+      if (step() == Engine::Progress::kGoesOn) take_steps(std::move(step));
+    });
+  }
 
   template <typename In, typename Out>
   void serve(const net::Method<In, Out>& method) {
@@ -120,6 +132,7 @@ struct TestNode {
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
+      take_steps(engine.take_step());
     });
     return answer->get_future().get();
   }
@@ -128,6 +141,8 @@ struct TestNode {
   Result<v1::BatchResponse> batch(const v1::BatchRequest& request) { return ask<v1::BatchResponse>(request); }
 
   std::atomic<int> shares = 0;
+  std::atomic<int> steps = 0;
+  std::atomic<Instant> share_came;
   std::atomic<bool> sends_empty_pieces = false;
   std::atomic<void (*)(v1::BatchResponse&)> spoil_share = nullptr;
   bool is_gathered = false;
@@ -874,6 +889,96 @@ TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsAllOfIt) {
 
   cluster.nodes[1].server.stop();
   EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
+}
+
+// Matching calls and routes all over the map. Many lie within one region, and many do not.
+v1::BatchRequest random_round(const map::Map& map, Random& random) {
+  v1::BatchRequest batch;
+  while (batch.calls_size() < 300) {
+    const v1::Point pickup = random_point(map, random);
+    const double reach = random.uniform(0, 0.006);
+    const auto near_pickup = [&] {
+      return point_at(Coordinate::from_degrees(pickup.lon() + random.uniform(-reach, reach),
+                                               pickup.lat() + random.uniform(-reach, reach)));
+    };
+    v1::BatchCall& call = *batch.add_calls();
+    if (random.chance(0.2)) {
+      *call.mutable_route()->add_points() = near_pickup();
+      *call.mutable_route()->add_points() = pickup;
+      continue;
+    }
+    for (size_t left = 1 + random.below(20); left > 0; --left) *call.mutable_matrix()->add_sources() = near_pickup();
+    *call.mutable_matrix()->add_targets() = pickup;
+    call.mutable_matrix()->set_with_distances(random.chance(0.5));
+  }
+  return batch;
+}
+
+struct BatchInSteps : testing::Test {
+  BatchInSteps() {
+    for (TestNode& node : cluster.nodes) node.context.is_large = true;
+  }
+  Staged staged(SnapshotId id) const {
+    return stage(map, id, [id](SegmentId segment) { return map::Speed::from_kmh(10 + segment.value * (6 + id) % 50); });
+  }
+  void expect_answers_of_single_calls(const v1::BatchRequest& batch, const Result<v1::BatchResponse>& reply) {
+    ASSERT_TRUE(reply) << reply.error().message;
+    for (int call = 0; call < batch.calls_size(); ++call) {
+      const v1::BatchCall& own = batch.calls(call);
+      const v1::BatchResult& result = reply->results(call);
+      const auto text = [&]<typename Response>(const Response& answer) {
+        return result.has_error() ? result.error().message() : without_snapshot<Response>(answer);
+      };
+      ASSERT_NE(result.result_case(), v1::BatchResult::RESULT_NOT_SET) << call;
+      ASSERT_EQ(own.has_route() ? text(result.route()) : text(result.matrix()),
+                own.has_route() ? without_snapshot(cluster.whole().route(own.route()))
+                                : without_snapshot(cluster.whole().matrix(own.matrix())))
+          << call;
+    }
+  }
+
+  const map::Map map = test::make_map(test::grid_network(25, 25), {.region_segments = 300});
+  TestCluster cluster{map};
+  Random random{1};
+};
+
+TEST_F(BatchInSteps, GetsTheAnswersOfSingleCallsWhileAllNodesWaitForEachOthersShares) {
+  cluster.put(staged(1));
+  std::vector<v1::BatchRequest> batches;
+  std::vector<std::future<Result<v1::BatchResponse>>> replies;
+  while (batches.size() < 9) batches.push_back(random_round(map, random));
+  replies.reserve(batches.size());
+  for (size_t i = 0; i < batches.size(); ++i)
+    replies.push_back(std::async([&, i] { return cluster.nodes[i % TestCluster::kShards].batch(batches[i]); }));
+  for (size_t i = 0; i < batches.size(); ++i) expect_answers_of_single_calls(batches[i], replies[i].get());
+  EXPECT_GT(cluster.nodes[0].steps, 0);
+}
+
+TEST_F(BatchInSteps, LosesNoCallThatFoundAReplicaWithoutItsSnapshot) {
+  for (const uint32_t node : {0, 1, 3}) cluster.put(node, staged(2));
+  const std::jthread slow_replica{[&] {
+    std::this_thread::sleep_for(100ms);
+    cluster.put(2, staged(2));
+  }};
+  const v1::BatchRequest batch = random_round(map, random);
+  expect_answers_of_single_calls(batch, cluster.nodes[0].batch(batch));
+}
+
+TEST_F(BatchInSteps, FailsWholeWhenARegionIsDown) {
+  cluster.put(staged(1));
+  cluster.nodes[1].server.stop();
+  EXPECT_THAT(cluster.nodes[0].batch(random_round(map, random)),
+              FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
+}
+
+TEST_F(BatchInSteps, TellsItsSharesHowLongAgoItCame) {
+  cluster.put(staged(1));
+  const Instant came = BootClock::now() - 20s;
+  cluster.nodes[0].context.came = came;
+  const Instant sent = BootClock::now();
+  EXPECT_TRUE(cluster.nodes[0].batch(random_round(map, random)));
+  EXPECT_LE(cluster.nodes[1].share_came.load(), came + (BootClock::now() - sent));
+  EXPECT_GE(cluster.nodes[1].share_came.load(), came - 1s);
 }
 
 TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {

@@ -154,17 +154,22 @@ BatchJob::Indexes BatchJob::check_open_calls() {
   return sound;
 }
 
-void BatchJob::start() { solve_here(check_open_calls()); }
-
 bool BatchJob::try_here(const Callback<void(Result<Out>)>& deliver) {
+  begin();
+  work_until(Instant::max());
+  return deliver_if_done(deliver);
+}
+
+void BatchJob::begin() { for_pieces_.is_gathered ? begin_as_share() : begin_with_shares(); }
+
+bool BatchJob::deliver_if_done(const Callback<void(Result<Out>)>& deliver) {
   static const Error kNotAtOnce{Code::kAborted, "this call needs another node; send it alone"};
-  for_pieces_.is_gathered ? start() : start_with_shares();
   if (has_open_calls() && !for_pieces_.is_gathered) return false;
   deliver(take_reply(kNotAtOnce));
   return true;
 }
 
-void BatchJob::start_with_shares() {
+void BatchJob::begin_with_shares() {
   const Instant deadline = for_pieces_.deadline;
   const map::RegionGrids& grids = staged_->costs.map().region_grids();
   const auto home_of = [&](const auto& request) {
@@ -182,7 +187,7 @@ void BatchJob::start_with_shares() {
     return true;
   });
   client::is_bulk(request_) ? send_shares_by_node(std::move(away), deadline) : send_shares_by_region(away, deadline);
-  solve_here(here);
+  line_up(here);
 }
 
 void BatchJob::send_shares_by_node(ByRegion away, Instant deadline) {
@@ -211,11 +216,14 @@ void BatchJob::send_share(ByRegion parts, Instant deadline) {
   Indexes calls;
   for (const auto& [region, own] : parts) calls.insert(calls.end(), own.begin(), own.end());
   std::ranges::sort(calls);
-  pb::ShareRequest share;
+  // A message on an arena deletes none of its parts, so it can borrow the calls, which are only read.
+  google::protobuf::Arena arena;
+  pb::ShareRequest& share = *google::protobuf::Arena::CreateMessage<pb::ShareRequest>(&arena);
   share.set_snapshot(snapshot());
   share.set_region(quietest.value);
   share.set_bulk(client::is_bulk(request_));
-  for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
+  for (const int call : calls)
+    share.mutable_batch()->mutable_calls()->UnsafeArenaAddAllocated(const_cast<v1::BatchCall*>(&request_.calls(call)));
   shares_.push_back({std::move(parts), std::move(calls),
                      ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, for_pieces_.origin(),
                                  deadline, [context = for_pieces_] { return context.has_caller_gone(); })});
@@ -252,23 +260,62 @@ void BatchJob::solve_here_alone(int call) {
   });
 }
 
-void BatchJob::solve_here(Indexes all) {
+// It looks at a matrix's outermost sources. A wrong guess only changes when the call is answered.
+bool BatchJob::seems_to_cross(const v1::BatchCall& call) const {
+  const Points& sources = call.matrix().sources();
+  if (sources.size() < 2) return false;
+  const map::RegionGrid& grid = client::grid_for(staged_->costs.map().region_grids(), call.matrix());
+  const auto is_away = [&](const v1::Point& point) {
+    if (!Coordinate::in_range(point.lon(), point.lat())) return false;
+    const RegionId region = grid.at(Coordinate::from_degrees(point.lon(), point.lat()));
+    return region.valid() && !staged_->holds(region);
+  };
+  const auto [west, east] = std::ranges::minmax_element(sources, {}, &v1::Point::lon);
+  const auto [south, north] = std::ranges::minmax_element(sources, {}, &v1::Point::lat);
+  return is_away(*west) || is_away(*east) || is_away(*south) || is_away(*north);
+}
+
+void BatchJob::line_up(const Indexes& calls) {
+  outcome_ = {};
+  alone_.clear();
+  plain_.clear();
+  plain_.reserve(calls.size());
+  alone_done_ = plain_done_ = 0;
   const auto has_roads = [this](const auto& request) { return is_placeable(request, *staged_); };
-  std::erase_if(all, [&](int call) {
+  const auto is_live = [](const auto& request) { return asks_for_live_costs(request); };
+  const bool guesses =
+      for_pieces_.is_large && !for_pieces_.is_gathered && std::ranges::count(staged_->costs.regions, nullptr) > 0;
+  for (const int call : calls) {
     const v1::BatchCall& own = request_.calls(call);
-    const bool can_start = !is_tour(own) && with_request(own, has_roads);
-    if (can_start && !own.has_navigate() && with_request(own, [](const auto& one) { return asks_for_live_costs(one); }))
-      return false;
-    can_start ? solve_here_alone(call) : crossing_.push_back(call);
-    return true;
-  });
-  for (std::span<const int> calls = all; !calls.empty() && !stopped_;) {
-    size_t count = 0;
-    for (int points = 0; count < calls.size() && points < kPointsTogether; ++count)
-      points += points_in(request_.calls(calls[count]));
-    solve_together(calls.first(count));
-    calls = calls.subspan(count);
+    if (is_tour(own) || (guesses && seems_to_cross(own)) || !with_request(own, has_roads)) {
+      crossing_.push_back(call);
+    } else {
+      (!own.has_navigate() && with_request(own, is_live) ? plain_ : alone_).push_back(call);
+    }
   }
+}
+
+void BatchJob::solve_next() {
+  if (alone_done_ < alone_.size()) return solve_here_alone(alone_[alone_done_++]);
+  const std::span<const int> calls = std::span{plain_}.subspan(plain_done_);
+  size_t count = 0;
+  for (int points = 0; count < calls.size() && points < kPointsTogether; ++count)
+    points += points_in(request_.calls(calls[count]));
+  solve_together(calls.first(count));
+  plain_done_ += count;
+}
+
+bool BatchJob::work_until(Instant end) {
+  const auto is_done = [this] { return stopped_ || (alone_done_ == alone_.size() && plain_done_ == plain_.size()); };
+  try {
+    for (bool has_time = true; has_time && !is_done(); has_time = tools_.scope.now() < end) solve_next();
+    // Calls under other metrics go first, as they need only costs that are there and which a lane's might push out.
+    const bool may_cross = !for_pieces_.is_gathered && alone_done_ == alone_.size() && outcome_;
+    if (!is_done() && may_cross && lanes_ == 0) add_lanes();
+  } catch (const std::exception& problem) {  // The lanes still use this job.
+    give_up(problem);
+  }
+  return is_done();
 }
 
 void BatchJob::solve_together(std::span<const int> calls) {
@@ -307,12 +354,9 @@ void BatchJob::expect_trips(std::span<const int> calls, std::span<const Snapped>
 net::Task<Result<Result<v1::BatchResponse>>> BatchJob::solve() {
   using Solved = Result<Result<Out>>;
   const Instant deadline = for_pieces_.deadline;
-  outcome_ = {};
   // Shares that were turned down add to the crossing calls.
-  while (has_open_calls() && tools_.scope.now() < deadline) {
-    lanes_ = std::min(crossing_.size(), kCrossingCallsAtOnce);
-    const std::vector<net::Future<std::monostate>> lanes(lanes_);
-    for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
+  while (has_open_calls() && (tools_.scope.now() < deadline || !lanes_ended_.empty())) {
+    add_lanes();
     const std::vector<Share> sent = std::exchange(shares_, {});
     for (const Share& share : sent) {
       if (!may_wait()) break;
@@ -323,12 +367,22 @@ net::Task<Result<Result<v1::BatchResponse>>> BatchJob::solve() {
         give_up(problem);
       }
     }
-    for (const auto& ended : lanes) co_await ended;
+    for (const auto& ended : lanes_ended_) co_await ended;
+    lanes_ended_.clear();
     if (!outcome_) crossing_.clear();
   }
   if (has_open_calls()) stop({Code::kDeadlineExceeded, "the batch's calls across regions took too long"});
   if (!stopped_ && !outcome_) co_return Solved{tl::unexpect, outcome_.error()};
   co_return Solved{tl::in_place, take_reply()};
+}
+
+void BatchJob::add_lanes() {
+  for (size_t more = std::min(crossing_.size(), kCrossingCallsAtOnce - lanes_); more > 0; --more) {
+    const net::Future<std::monostate> ended;
+    tools_.scope.spawn(work_off_crossing_calls(for_pieces_.deadline, ended));
+    lanes_ended_.push_back(ended);
+    ++lanes_;
+  }
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {

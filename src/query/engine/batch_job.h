@@ -25,9 +25,18 @@ class BatchJob {
   bool try_here(const Callback<void(Result<Out>)>& deliver);
   net::Task<Result<Result<Out>>> solve();
 
-  // For a share, which is never shared out again: answers the open calls that need only held regions.
-  void start();
-  bool has_open_calls() const { return !stopped_ && (!shares_.empty() || !crossing_.empty()); }
+  // These are the three parts of try_here(). The second answers calls that need only held regions, at least one, and
+  // returns whether all of those are done. If it returns false, calls across regions go on meanwhile, so the job must
+  // then be neither moved nor dropped while it has open calls, unless its scope has ended.
+  void begin();
+  bool work_until(Instant end);
+  bool deliver_if_done(const Callback<void(Result<Out>)>& deliver);
+
+  // A share is never shared out again.
+  void begin_as_share() { line_up(check_open_calls()); }
+  bool has_open_calls() const {
+    return !lanes_ended_.empty() || (!stopped_ && (!shares_.empty() || !crossing_.empty()));
+  }
   // Any call that is still open gets `failure`.
   Result<Out> take_reply(const Error& failure = {});
 
@@ -51,15 +60,18 @@ class BatchJob {
   bool may_wait();
   void reserve_room();
   Indexes check_open_calls();
-  void start_with_shares();
+  void begin_with_shares();
   void send_shares_by_node(ByRegion away, Instant deadline);
   void send_shares_by_region(const ByRegion& away, Instant deadline);
   void send_share(ByRegion parts, Instant deadline);
   void accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline);
-  void solve_here(Indexes all);
+  void line_up(const Indexes& calls);
+  bool seems_to_cross(const v1::BatchCall& call) const;
+  void solve_next();
   void solve_here_alone(int call);
   void solve_together(std::span<const int> calls);
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
+  void add_lanes();
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   // Gives false if it has handed the call back.
   template <template <typename> class Way, typename Request>
@@ -79,11 +91,18 @@ class BatchJob {
   std::optional<net::ByteBudget::Share> room_;
   std::optional<Error> stopped_;
   std::vector<Share> shares_;
+  // The open calls that may need only held regions. The first kind is answered one by one, and the second in groups.
+  Indexes alone_;
+  Indexes plain_;
+  size_t alone_done_ = 0;
+  size_t plain_done_ = 0;
   // Open calls that need a region which is not held or not customized, and that are in no share.
   Indexes crossing_;
   // The tasks that are working those off. Calls that wait together hold their metrics together, so a lane whose call
   // finds no room hands it back and ends. Only a lane that is alone waits for room.
   size_t lanes_ = 0;
+  // There is one for each lane that has not been awaited.
+  std::vector<net::Future<std::monostate>> lanes_ended_;
   Result<> outcome_;
 };
 

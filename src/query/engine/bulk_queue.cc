@@ -14,16 +14,16 @@ constexpr Duration kLossRemembered = 1s;
 }  // namespace
 
 void BulkQueue::add_thread(net::Loop& loop) {
-  idle_.push_back(loops_.size());
-  loops_.push_back(&loop);
+  idle_.push_back(threads_.size());
+  threads_.push_back({&loop});
 }
 
 bool BulkQueue::goes_before(const Waiting& one, const Waiting& other, Instant now) const {
   if (one.account->used != other.account->used) return one.account->used < other.account->used;
-  const bool is_behind = now < overloaded_until_ || now < losing_until_;
-  if (is_behind && (one.gives_way_for == 0s) != (other.gives_way_for == 0s)) return one.gives_way_for == 0s;
-  const Duration later_by = one.since - other.since;
-  return (is_behind ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
+  if (is_behind(now) && (one.gives_way_for == 0s) != (other.gives_way_for == 0s)) return one.gives_way_for == 0s;
+  const auto came = [](const Waiting& call) { return call.context.came.value_or(call.since); };
+  const Duration later_by = is_behind(now) ? other.since - one.since : came(one) - came(other);
+  return later_by + one.gives_way_for < other.gives_way_for;
 }
 
 BulkQueue::Waiting BulkQueue::take(std::vector<Waiting>::iterator call) {
@@ -46,11 +46,12 @@ void BulkQueue::add(const Context& context, Duration gives_way_for, Work work) {
   std::unique_lock lock{mutex_};
   const Instant now = BootClock::now();
   const auto is_overdue = [now](const Waiting& call) { return now - call.since - call.gives_way_for > kSlowAfter; };
-  const bool is_full = line_.size() >= loops_.size() * kMostInQuickLine ||
-                       (line_.size() >= loops_.size() * kMostInSlowLine && std::ranges::any_of(line_, is_overdue));
+  const bool is_full = line_.size() >= threads_.size() * kMostInQuickLine ||
+                       (line_.size() >= threads_.size() * kMostInSlowLine && std::ranges::any_of(line_, is_overdue));
   FairTime::Account& account = accounts_[context.caller];
   fair_time_.note_arrival(account, *context.caller);
   line_.push_back({context, now, gives_way_for, std::move(work), &account});
+  ++added_;
   if (is_full) {
     const Waiting last = take_last_of_greediest(now);
     overloaded_until_ = now + kLossRemembered;
@@ -62,7 +63,7 @@ void BulkQueue::add(const Context& context, Duration gives_way_for, Work work) {
   const size_t thread = idle_.back();
   idle_.pop_back();
   lock.unlock();
-  loops_[thread]->post([this, thread] { run_next(thread); });
+  threads_[thread].loop->post([this, thread] { run_next(thread); });
 }
 
 std::vector<BulkQueue::Waiting> BulkQueue::take_unwanted(Instant now) {
@@ -77,30 +78,47 @@ std::vector<BulkQueue::Waiting> BulkQueue::take_unwanted(Instant now) {
   return unwanted;
 }
 
+std::optional<BulkQueue::Waiting> BulkQueue::take_next(Thread& thread, Instant now) {
+  const auto first =
+      std::ranges::min_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); });
+  if (first == line_.end()) return std::nullopt;
+  if (!thread.begun.empty()) {
+    const Waiting& begun = thread.begun.back().call;
+    if (first->account != begun.account || is_behind(now) || !goes_before(*first, begun, now)) return std::nullopt;
+  }
+  fair_time_.note_lowest(*first->account);
+  return take(first);
+}
+
 void BulkQueue::run_next(size_t thread) {
+  Thread& own = threads_[thread];
   std::unique_lock lock{mutex_};
   const Instant now = BootClock::now();
-  const std::vector<Waiting> unwanted = take_unwanted(now);
-  std::optional<Waiting> next;
-  if (line_.empty()) {
-    idle_.push_back(thread);
-  } else {
-    next = take(std::ranges::min_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); }));
-    fair_time_.note_lowest(*next->account);
-  }
+  const bool searches = own.begun.empty() || (own.begun.size() == 1 && own.searched_at != added_ && idle_.empty());
+  const std::vector<Waiting> unwanted = searches ? take_unwanted(now) : std::vector<Waiting>{};
+  std::optional<Waiting> next = searches ? take_next(own, now) : std::nullopt;
+  if (searches && !next) own.searched_at = added_;
+  if (!next && own.begun.empty()) idle_.push_back(thread);
   lock.unlock();
   for (const Waiting& call : unwanted) {
     call.work(call.context.has_caller_gone()
                   ? abandoned()
                   : error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
   }
-  if (!next) return;
-  next->work(thread);
+  if (next) own.begun.push_back({std::move(*next)});
+  if (own.begun.empty()) return;
+  Begun& begun = own.begun.back();
+  if (next) {
+    std::exchange(begun.call.work, nullptr)(thread);
+  } else if (!begun.step()) {
+    begun.step = nullptr;
+  }
   lock.lock();
-  FairTime::charge(*next->account, *next->context.caller, BootClock::now() - now);
+  FairTime::charge(*begun.call.account, *begun.call.context.caller, BootClock::now() - now);
   lock.unlock();
+  if (!begun.step) own.begun.pop_back();
   let_calls_in();
-  loops_[thread]->post([this, thread] { run_next(thread); });
+  own.loop->post([this, thread] { run_next(thread); });
 }
 
 }  // namespace kestrel::query

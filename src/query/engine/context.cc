@@ -29,6 +29,7 @@ void Context::pass_on_in(net::Headers& passed, bool may_be_gathered) const {
   // A piece that goes round a cut keeps its rank.
   if (const auto rank = headers != nullptr && !may_be_gathered ? headers->find(Origin::kHeader) : std::nullopt)
     passed.add(Origin::kHeader, *rank);
+  if (came) Origin::tell_age(*came, passed);
   if (is_part) passed.add(client::kPartHeader, "1");
 }
 

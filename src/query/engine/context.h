@@ -35,7 +35,7 @@ struct Context : Terms {
   // Adds what another node needs to make the same context, besides the floor and the deadline, which have their own
   // ways to travel. A call that may be gathered with others leaves its ids behind, as they would keep it apart.
   void pass_on_in(net::Headers& passed, bool may_be_gathered) const;
-  Origin origin() const { return {caller, urgency >= Urgency::kMatching && !is_large}; }
+  Origin origin() const { return {caller, urgency >= Urgency::kMatching && !is_large, came}; }
   // As far as any thread can tell.
   bool has_caller_gone() const {
     return (caller_gone && caller_gone->load(std::memory_order_relaxed)) || withdrawal.is_withdrawn();
@@ -56,6 +56,8 @@ struct Context : Terms {
   // When its last byte reached this machine, and when it was last admitted.
   Instant arrived;
   Instant admitted;
+  // For a large call, when it or the call that it is a piece of came to its first node. See Origin::came_by.
+  std::optional<Instant> came;
   // These are the call's connection and its number there. Only the thread that read the call may use them.
   net::Session* session = nullptr;
   uint64_t call = 0;

@@ -15,6 +15,8 @@ constexpr int kQuickRestarts = 8;
 // After those, a caller with little time left does better on another node. Others wait for the replicas to stage.
 constexpr Duration kLeastTimeToWait = 500ms;
 constexpr Duration kWaitPause = 100ms;
+// A call across regions waits out about two steps in each of its round trips, and a step costs a few microseconds.
+constexpr Duration kStep = 400us;
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.choose(0);
@@ -22,13 +24,8 @@ Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   return below_floor(floor, newest->id());
 }
 
-template <typename In>
-struct AttemptFor : std::type_identity<Attempt<In>> {};
-template <>
-struct AttemptFor<v1::BatchRequest> : std::type_identity<BatchJob> {};
-
-net::Task<> finish_share(BatchJob job, Done<v1::BatchResponse> done) {
-  Result<Result<v1::BatchResponse>> solved = co_await job.solve();
+net::Task<> finish_share(std::unique_ptr<BatchJob> job, Done<v1::BatchResponse> done) {
+  Result<Result<v1::BatchResponse>> solved = co_await job->solve();
   solved ? done(std::move(*solved)) : done(error_of(solved));
 }
 
@@ -64,22 +61,47 @@ bool Engine::answer(const In& request, const Context& context, Done<Out> done) {
   }
   if constexpr (MayBeTour<In>) {
     if (client::has_dwells(request)) {
-      Tour<In> tour{std::move(staged), request, tools(), context};
+      auto tour = std::make_unique<Tour<In>>(std::move(staged), request, tools(), context);
       spawn_for_call(tools(), see_through(request, std::move(tour), context, std::move(done)));
       return false;
     }
   }
-  typename AttemptFor<In>::type attempt{std::move(staged), request, tools(), context};
-  if (attempt.try_here(done)) return true;
-  spawn_for_call(tools(), see_through(request, std::move(attempt), context, std::move(done)));
+  if constexpr (std::is_same_v<In, v1::BatchRequest>) {
+    auto job = std::make_unique<BatchJob>(std::move(staged), request, tools(), context);
+    job->begin();
+    return work_through(std::move(job), context,
+                        [this, &request, context, done = std::move(done)](std::unique_ptr<BatchJob> worked) mutable {
+                          if (worked->deliver_if_done(done)) return true;
+                          spawn_for_call(tools(), see_through(request, std::move(worked), context, std::move(done)));
+                          return false;
+                        });
+  } else {
+    Attempt<In> attempt{std::move(staged), request, tools(), context};
+    if (attempt.try_here(done)) return true;
+    spawn_for_call(tools(),
+                   see_through(request, std::make_unique<Attempt<In>>(std::move(attempt)), context, std::move(done)));
+    return false;
+  }
+}
+
+template <typename F>
+bool Engine::work_through(std::unique_ptr<BatchJob> job, const Context& context, F then) {
+  if (!context.is_large) {
+    job->work_until(Instant::max());
+    return then(std::move(job));
+  }
+  step_ = [this, job = std::move(job), then = std::move(then)]() mutable {
+    if (!job->work_until(scope_.now() + kStep)) return Progress::kGoesOn;
+    return then(std::move(job)) ? Progress::kAnswered : Progress::kAwaitsOthers;
+  };
   return false;
 }
 
 // Replicas drop a snapshot soon after the switch from it, so the call may have to move to the next. All of an answer
 // has one snapshot, so what has been done is kept while replicas are waited for, but not once this node moves on.
 template <typename In, typename A>
-net::Task<> Engine::see_through(const In& request, A first, Context context, Done<typename A::Out> done) {
-  std::optional<A> attempt{std::move(first)};
+net::Task<> Engine::see_through(const In& request, std::unique_ptr<A> attempt, Context context,
+                                Done<typename A::Out> done) {
   for (int restart = 1;; ++restart) {
     Result<Result<typename A::Out>> solved = co_await attempt->solve();
     if (solved) co_return done(std::move(*solved));
@@ -89,7 +111,7 @@ net::Task<> Engine::see_through(const In& request, A first, Context context, Don
     co_await scope_.sleep(*pause);
     if (context.has_caller_gone()) co_return done(abandoned());
     if (StagedPtr newer = pin(request, attempt->snapshot() + 1, context))
-      attempt.emplace(std::move(newer), request, tools(), context);
+      attempt = std::make_unique<A>(std::move(newer), request, tools(), context);
     if (attempt->try_here(done)) co_return;
   }
 }
@@ -98,10 +120,16 @@ void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, const
                           Done<v1::BatchResponse> done) {
   if (const RegionId region{share.region()}; !staged->costs.regions.ids().contains(region) || !staged->holds(region))
     return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id()));
-  BatchJob job{std::move(staged), share.batch(), tools(), context};
-  job.start();
-  if (!job.has_open_calls()) return done(job.take_reply());
-  spawn_for_call(tools(), finish_share(std::move(job), std::move(done)));
+  auto job = std::make_unique<BatchJob>(std::move(staged), share.batch(), tools(), context);
+  job->begin_as_share();
+  work_through(std::move(job), context, [this, done = std::move(done)](std::unique_ptr<BatchJob> worked) mutable {
+    if (worked->has_open_calls()) {
+      spawn_for_call(tools(), finish_share(std::move(worked), std::move(done)));
+    } else {
+      done(worked->take_reply());
+    }
+    return false;
+  });
 }
 
 #define KESTREL_ANSWER(Name) \

@@ -8,6 +8,8 @@
 
 namespace kestrel::query {
 
+class BatchJob;
+
 template <typename Response>
 using Done = Callback<void(Result<Response>)>;
 
@@ -26,6 +28,12 @@ class Engine {
   void answer_share(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
                     Done<v1::BatchResponse> done);
 
+  // Both only begin a batch whose context `is_large`. Take its step at once, and call that for as long as it goes on.
+  // The step is empty after any other call.
+  enum class Progress { kGoesOn, kAnswered, kAwaitsOthers };
+  using Step = Callback<Progress()>;
+  Step take_step() { return std::exchange(step_, nullptr); }
+
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
   client::Balancer& replicas() { return replicas_; }
@@ -34,9 +42,12 @@ class Engine {
  private:
   // Chooses the call's snapshot as Shelf::choose does. A large call claims its snapshot too, since it may outlast it.
   StagedPtr pin(const auto& request, SnapshotId floor, const Terms& terms) const;
-  // `first` is an Attempt or a BatchJob that could not be answered at once.
+  // `attempt` is an Attempt or a BatchJob that could not be answered at once.
   template <typename In, typename A>
-  net::Task<> see_through(const In& request, A first, Context context, Done<typename A::Out> done);
+  net::Task<> see_through(const In& request, std::unique_ptr<A> attempt, Context context, Done<typename A::Out> done);
+  // Works on the job's calls of held regions, at once or in steps, and then returns what `then(job)` does.
+  template <typename F>
+  bool work_through(std::unique_ptr<BatchJob> job, const Context& context, F then);
   // Nothing if the call should fail instead.
   std::optional<Duration> pause_before(int restart, Instant deadline) const;
 
@@ -46,6 +57,7 @@ class Engine {
   overlay::Search search_;
   Replier replier_;
   client::Balancer replicas_;
+  Step step_;
   net::Scope scope_;
 };
 
