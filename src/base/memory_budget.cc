@@ -15,6 +15,10 @@ constexpr uint64_t kMostKeptFromMetrics = 128 << 20;
 
 }  // namespace
 
+MemoryBudget::MemoryBudget(uint64_t limit) : limit_(limit) {
+  account(Use::kMetrics).earlier_demand = RecentPeak{kMetricsRemembered};
+}
+
 bool MemoryBudget::Charge::try_set(uint64_t bytes) {
   if (bytes <= bytes_) return set(bytes), true;
   if (!budget_->try_take(use_, bytes - bytes_)) return false;

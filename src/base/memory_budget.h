@@ -27,8 +27,9 @@ class MemoryBudget {
   static constexpr size_t kUses = 5;
 
   // Shares go by recent peaks, so that memory does not change hands with each snapshot, forecast or burst of calls.
-  static constexpr Duration kBaseRemembered = 45s;
-  static constexpr Duration kDemandRemembered = 120s;
+  // The first spans two of the longest periods.
+  static constexpr Duration kRemembered = 30s;
+  static constexpr Duration kMetricsRemembered = 120s;
 
   // One holder's part, which goes back when it is destroyed. Only one thread at a time may use it.
   class Charge {
@@ -49,7 +50,7 @@ class MemoryBudget {
     uint64_t bytes_ = 0;
   };
 
-  explicit MemoryBudget(uint64_t limit) : limit_(limit) {}
+  explicit MemoryBudget(uint64_t limit);
   static std::shared_ptr<MemoryBudget> unlimited() { return std::make_shared<MemoryBudget>(uint64_t{1} << 60); }
 
   uint64_t limit() const { return limit_; }
@@ -76,7 +77,7 @@ class MemoryBudget {
     uint64_t held = 0;
     // The most that it has held or been refused since the base was last set, and before that.
     uint64_t demand = 0;
-    RecentPeak earlier_demand{kDemandRemembered};
+    RecentPeak earlier_demand{kRemembered};
   };
 
   // The caller of these holds the mutex.
@@ -91,7 +92,7 @@ class MemoryBudget {
   uint64_t base_ = 0;
   uint64_t evictable_ = 0;
   uint64_t loan_ = 0;
-  RecentPeak base_peak_{kBaseRemembered};
+  RecentPeak base_peak_{kRemembered};
   std::array<Account, kUses> accounts_;
 };
 

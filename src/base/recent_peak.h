@@ -25,7 +25,7 @@ class RecentPeak {
     uint64_t value = 0;
   };
 
-  const Duration held_for_;
+  Duration held_for_;
   // Each is later and lower than the one before it.
   std::deque<Peak> peaks_;
 };

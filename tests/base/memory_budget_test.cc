@@ -46,11 +46,22 @@ TEST_F(Budget, MemoryComesBackOnlyAfterAWhile) {
   pass(1s, 2500);
   ASSERT_TRUE(metrics.try_set(400));
   metrics.set(0);
-  pass(40s, 2000);
+  pass(25s, 2000);
   EXPECT_EQ(budget->share(kLabels), 100);
-  pass(70s, 2000);
+  pass(85s, 2000);
   EXPECT_EQ(budget->share(kLabels), 600);
   pass(20s, 2000);
+  EXPECT_EQ(budget->share(kLabels), 1000);
+}
+
+TEST_F(Budget, WhatAnOverloadTookComesBackWithinHalfAMinute) {
+  MemoryBudget::Charge kept{budget, kKeptSnapshots};
+  pass(1s, 2300);
+  ASSERT_TRUE(requests.try_set(500) && kept.try_set(400));
+  EXPECT_EQ(budget->share(kLabels), 0);
+  requests.set(0);
+  kept.set(0);
+  pass(32s, 2000);
   EXPECT_EQ(budget->share(kLabels), 1000);
 }
 

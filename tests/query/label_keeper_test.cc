@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "overlay/all_costs.h"
+#include "overlay/cells/heap.h"
 #include "query/staging/memory_account.h"
 #include "query/staging/shelf.h"
 #include "support/maps.h"
@@ -26,12 +27,12 @@ class Labelling : public testing::Test {
   std::vector<uint32_t> stage(LabelKeeper& keeper, const std::map<uint32_t, int>& calls) {
     for (const auto& [region, count] : calls) {
       for (int call = 0; call < count; call += LabelDemand::kSampling)
-        demand_->add_sample(RegionId{region}, 2, distances);
+        demand_->add_sample(RegionId{region}, {2, distances});
     }
     overlay::Costs next = costs;
     demand_ = keeper.label(next, &costs, now_ += period);
-    for (const RegionId region : keeper.chosen()) {
-      if (!next.labels[region] && !is_interrupted) keeper.label_region(next, region);
+    for (const RegionId region : keeper.unfinished(next)) {
+      if (!is_interrupted) keeper.label_region(next, region);
     }
     costs = std::move(next);
     std::vector<uint32_t> labelled;
@@ -53,11 +54,13 @@ class Labelling : public testing::Test {
 };
 
 TEST(LabelDemand, CountsTheDistancesOfAMatchingCallAndNotThoseOfALargeTable) {
-  const auto saved = [](size_t points, size_t distances) {
+  const auto saved = [](size_t points, size_t distances, size_t stops = 0) {
     LabelDemand demand{1};
-    demand.add_sample(RegionId{0}, points, distances);
-    return demand.take(RegionId{0});
+    demand.add_sample(RegionId{0}, {points, distances, stops});
+    const auto [by_labels, by_lengths] = demand.take(RegionId{0});
+    return by_labels + by_lengths;
   };
+  EXPECT_GT(saved(60, 50, 9), 2 * saved(60, 50));
   EXPECT_GT(saved(51, 50), 2 * saved(51, 0));
   EXPECT_GT(saved(14, 49), 2 * saved(14, 0));
   EXPECT_EQ(saved(200, 10'000), saved(200, 0));
@@ -111,7 +114,7 @@ class MeasuredMemory : public Labelling {
 TEST_F(MeasuredMemory, LengthsGiveWayFirstAndComeBackOnlyAfterAWhile) {
   for (int i = 0; i < 3; ++i) ASSERT_EQ(labels_after(0), "lengths");
   EXPECT_EQ(labels_after(2 * one.length_bytes()), "labels");
-  for (int i = 0; i < 9; ++i) ASSERT_EQ(labels_after(0), "labels");
+  for (int i = 0; i < 6; ++i) ASSERT_EQ(labels_after(0), "labels");
   EXPECT_EQ(labels_after(0), "lengths");
   EXPECT_EQ(labels_after(room), "none");
 }
@@ -167,6 +170,7 @@ TEST(MemoryAccount, TheLimitIsNeverMoreThanTheNodeHas) {
 }
 
 TEST_F(Labelling, MakesLabelsThatRepayOnlyPartOfTheirWorkIfItHasThreadsToSpare) {
+  period = 20s;  // The calls then count for a quarter.
   const auto labelled_after = [&](int calls, int threads) {
     LabelKeeper keeper{MemoryBudget::unlimited(), threads};
     stage(keeper, {});
@@ -210,7 +214,7 @@ TEST_F(Labelling, KeepsItsLabelsWhereLengthsDoNotFit) {
   EXPECT_EQ(costs.labels[RegionId{2}], settled);
 }
 
-TEST_F(Labelling, LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse) {
+TEST_F(Labelling, LengthsGiveWayToTheLabelsOfABusierRegion) {
   const overlay::LabelLayout one{costs.regions[RegionId{1}]->shared_layout()};
   const overlay::LabelLayout two{costs.regions[RegionId{2}]->shared_layout()};
   const uint64_t room = two.bytes() + 2 * two.most_label_bytes() + 800 +
@@ -220,8 +224,9 @@ TEST_F(Labelling, LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse) {
   distances = 1;
   ASSERT_THAT(stage(keeper, {{2, 1000}}), ElementsAre(2));
   ASSERT_TRUE(has_lengths(*costs.labels[RegionId{2}]));
-  stage(keeper, {{1, 900}, {2, 1000}});
-  for (int i = 0; i < 3; ++i) EXPECT_THAT(stage(keeper, {{1, 900}, {2, 1000}}), ElementsAre(1, 2));
+  distances = 0;
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(stage(keeper, {{1, 9000}, {2, 1000}}), ElementsAre(1, 2));
+  EXPECT_FALSE(has_lengths(*costs.labels[RegionId{2}]));
 }
 
 TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
@@ -255,6 +260,46 @@ TEST_F(Labelling, ALateSnapshotGoesWithoutItsLeastRewardingLabels) {
   EXPECT_THAT(keeper.chosen(), ElementsAre(RegionId{2}, RegionId{1}));
   EXPECT_THAT(next.labels[RegionId{2}], testing::AllOf(testing::NotNull(), testing::Ne(costs.labels[RegionId{2}])));
   EXPECT_EQ(next.labels[RegionId{1}], nullptr) << "the last ones would give old times";
+}
+
+TEST_F(Labelling, LabelsThatALateSnapshotLackedAreReadyWithTheNext) {
+  LabelKeeper keeper{MemoryBudget::unlimited()};
+  stage(keeper, {});
+  ASSERT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+  costs.labels[RegionId{1}] = nullptr;
+  is_interrupted = true;
+  EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+}
+
+TEST_F(Labelling, LabelsServeUntilThoseWithLengthsAreMade) {
+  LabelKeeper keeper{MemoryBudget::unlimited()};
+  stage(keeper, {});
+  ASSERT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+  distances = 1;
+  is_interrupted = true;
+  EXPECT_THAT(stage(keeper, {{1, 100}}), ElementsAre(1));
+  EXPECT_THAT(keeper.unfinished(costs), ElementsAre(RegionId{1}));
+}
+
+// Whatever the snapshots change, the charge covers the two that are alive before the second is made.
+TEST_F(Labelling, LengthsAreChargedForAsMuchAsTwoSnapshotsDoNotShare) {
+  const auto budget = MemoryBudget::unlimited();
+  LabelKeeper keeper{budget};
+  stage(keeper, {});
+  distances = 1;
+  const RegionId id{2};
+  for (int i = 0; i < 2; ++i) stage(keeper, {{2, 1000}});
+  const auto in_heaps = [] { return overlay::Heap::use_by(overlay::Heap::Kind::kLabels).taken; };
+  const auto charged = [&] { return keeper.note_heaps(0), budget->held(MemoryBudget::Use::kLabels); };
+  const uint64_t lengths = overlay::LabelLayout{costs.regions[id]->shared_layout()}.length_bytes();
+  EXPECT_LT(charged(), 2 * in_heaps() - lengths / 2);
+
+  overlay::Costs next = costs;
+  const std::vector<map::Weight> weights(map.region(id).segments.size(), map::Weight{1000});
+  next.regions[id] = overlay::customize(costs.regions[id]->shared_layout(), weights, costs.regions[id]);
+  keeper.label(next, &costs, Instant{} + 20s);
+  EXPECT_GT(in_heaps(), 2 * lengths);
+  EXPECT_GE(charged(), in_heaps());
 }
 
 TEST_F(Labelling, MakesWayAtOnceWithTheLeastRewardingLabels) {

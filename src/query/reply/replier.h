@@ -44,7 +44,7 @@ class Replier {
       return response;
     }
     if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
-      staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(job));
+      staged.demand->add_sample(grounds.regions.front(), {places_.size(), distances_in(job), stops_in(request)});
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails(request));
@@ -100,6 +100,12 @@ class Replier {
 
   static size_t distances_in(const MatrixJob& job) { return job.pairs_measured(); }
   static size_t distances_in(const auto& /*job*/) { return 0; }
+  static size_t stops_in(const v1::MatrixRequest& request) {
+    size_t stops = 0;
+    for (const v1::Point& source : request.sources()) stops += source.via_size();
+    return stops;
+  }
+  static size_t stops_in(const auto& /*request*/) { return 0; }
   static Error lack_of_profile(const Staged& staged, const std::string& name);
   void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
 

@@ -9,20 +9,18 @@
 namespace kestrel::query {
 namespace {
 
-// These two were timed on the same machine as the savings of LabelDemand. See journal/one-budget.md.
-constexpr std::chrono::duration<double> kLabellingASegment = 80ns;
-// Lengths are made only for the blocks that have changed, which is about a third.
-constexpr std::chrono::duration<double> kMeasuringASegment = 40ns;
-// A quicker call is worth a little CPU that no call waits for. So what repays only this part of its work is made too,
-// with up to this share of the node's threads.
-constexpr double kPartToSubsidize = 0.3;
-constexpr double kShareForSubsidies = 0.02;
+using Seconds = LabelOffer::Seconds;
+
+// These two were timed on the same machine as the savings of LabelDemand. See journal/memory-for-labels.md. The first
+// is for each byte that labels could take, and the second for each byte of lengths that is made anew.
+constexpr Seconds kLabellingAByte = 0.45ns;
+constexpr Seconds kMeasuringAByte = 1.5ns;
+// This share of the node's threads may be lost on labels that repay only a part of their work.
+constexpr double kShareForSubsidies = 0.005;
 // A region that no probes have changed in so many stagings keeps its labels at no cost.
 constexpr int kStill = 4;
-// Calls come and go, and a region's first labels must fault their memory in, which costs as much as five more.
-constexpr double kGainToStart = 1.75;
-constexpr double kGainToKeep = 0.6;
-constexpr Duration kGainMemory = 20s;
+// A region's calls and changes count at once when they rise, and fade over about this long.
+constexpr Duration kMemory = 20s;
 // A snapshot that is staged again for other regions is no new sample.
 constexpr Duration kShortestSample = 1s;
 
@@ -30,16 +28,48 @@ constexpr Duration kShortestSample = 1s;
 // can go in their place.
 constexpr uint64_t kPartThatMayWait = 32;
 
-uint64_t less(uint64_t bytes, uint64_t by) { return bytes - std::min(by, bytes); }
+double changed_share(const overlay::RegionCosts* costs, const overlay::RegionCosts* last) {
+  if (costs == nullptr || last == nullptr || costs == last || &costs->layout() != &last->layout()) return 0;
+  return std::min(1.0, static_cast<double>(costs->bytes_beyond(*last)) / static_cast<double>(costs->bytes()));
+}
 
-// One snapshot is in service while the next is staged.
-uint64_t room_for(const overlay::LabelLayout& layout, size_t label_bytes) { return layout.bytes() + 2 * label_bytes; }
+const overlay::RegionLabels* labels_in(const overlay::Costs* costs, RegionId id) {
+  return costs == nullptr || costs->labels.empty() ? nullptr : costs->labels[id].get();
+}
 
 }  // namespace
 
+// Labels take up to three quarters of their bound. Their size is known before a second snapshot's are made.
+uint64_t LabelKeeper::Region::label_bytes() const {
+  return sizes->layout + (sizes->labels ? 2 * *sizes->labels : sizes->most_labels * 3 / 2);
+}
+
+uint64_t LabelKeeper::Region::length_bytes() const {
+  return static_cast<uint64_t>(static_cast<double>(sizes->lengths) * (1 + changed));
+}
+
+LabelOffer LabelKeeper::Region::offer(RegionId id) const {
+  constexpr double kLeastChanged = 0.2;
+  const Seconds measuring = kMeasuringAByte * sizes->lengths * std::max(changed, kLeastChanged);
+  return {.region = id,
+          .labels = {saved_by_labels, kLabellingAByte * sizes->most_labels, label_bytes(), layout != nullptr},
+          .lengths = {saved_by_lengths, measuring, length_bytes(), layout && layout->has_lengths()},
+          .is_still = still_for == kStill};
+}
+
+void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, bool with_lengths) {
+  if (layout && layout->layout() == cells && layout->has_lengths() == with_lengths) return;
+  layout = std::make_shared<const overlay::LabelLayout>(cells, overlay::LabelLayout::kBlockSegments, with_lengths);
+  sizes = Sizes{layout->bytes(), layout->most_label_bytes(), sizes ? sizes->labels : std::nullopt,
+                layout->length_bytes()};
+  is_warm = false;
+  is_unfit = !layout->is_worth_labelling();
+  if (is_unfit) layout = nullptr;
+}
+
 uint64_t LabelKeeper::planned_bytes() const {
   uint64_t bytes = 0;
-  for (const Region& region : regions_) bytes += region.layout ? region.bytes_in_all() : 0;
+  for (const RegionId id : chosen_) bytes += regions_[id].charged;
   return bytes;
 }
 
@@ -49,13 +79,16 @@ bool LabelKeeper::try_charge() {
   if (bytes > charge_.bytes() && !charge_.try_set(bytes)) return false;
   planned_bytes_ = bytes;
   layout_bytes_ = 0;
-  for (const Region& region : regions_) layout_bytes_ += region.layout ? region.layout->bytes() : 0;
+  for (const RegionId id : chosen_) layout_bytes_ += regions_[id].layout->bytes();
   return true;
 }
 
+// What is beyond the charge counts as a part of the base, and lowers the labels' share for a while. Labels that are
+// leaving must not do that, or each change would bring on the next.
 uint64_t LabelKeeper::note_heaps(uint64_t bytes) {
   const std::scoped_lock lock{mutex_};
-  const uint64_t in_memory = std::min(bytes + layout_bytes_, charge_.bytes());
+  const uint64_t in_memory =
+      std::min(bytes + layout_bytes_, std::max(charge_.bytes(), planned_bytes_ + leaving_bytes_));
   charge_.set(std::max(planned_bytes_, in_memory));
   return in_memory;
 }
@@ -77,134 +110,110 @@ bool LabelKeeper::make_way() {
 
 std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last, Instant now,
                                                 const std::function<bool()>& is_late, Duration rest) {
-  weigh_calls(costs.map(), now, timers::kSnapshotPeriod + rest);
-  for (const RegionId id : regions_.ids()) {
-    int& still_for = regions_[id].still_for;
-    still_for = last != nullptr && last->regions[id] == costs.regions[id] ? std::min(still_for + 1, kStill) : 0;
-  }
+  const Duration period = timers::kSnapshotPeriod + rest;
+  weigh(costs, last, now, period);
   // The charge fails only if another use has grown meanwhile.
+  uint64_t leaving_bytes = 0;
   do {
-    chosen_ = choose(costs, memory_->share(MemoryBudget::Use::kLabels));
+    leaving_bytes += choose(costs, period);
   } while (!try_charge());
+  {
+    const std::scoped_lock lock{mutex_};
+    leaving_bytes_ = leaving_bytes;
+  }
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
   for (const RegionId id : chosen_) {
-    if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;
-    // New barriers need labels made from nothing, which a closure should not wait for.
-    if (&last->regions[id]->layout() != &costs.regions[id]->layout()) continue;
-    // So do lengths that come or go.
-    if (has_lengths(*last->labels[id]) != regions_[id].layout->has_lengths()) continue;
-    if (last->regions[id] == costs.regions[id]) {
+    if (labels_in(last, id) != nullptr && last->regions[id] == costs.regions[id]) {
       costs.labels[id] = last->labels[id];
-    } else if (!is_late || !is_late()) {
-      label_region(costs, id, last->labels[id].get());
+    } else if (regions_[id].is_warm && (!is_late || !is_late())) {
+      label_region(costs, id, labels_in(last, id));
     }
   }
   return demand_;
 }
 
+std::vector<RegionId> LabelKeeper::unfinished(const overlay::Costs& costs) const {
+  std::vector<RegionId> regions = chosen_;
+  std::erase_if(regions, [&](RegionId id) {
+    return costs.labels[id] && has_lengths(*costs.labels[id]) == regions_[id].layout->has_lengths();
+  });
+  return regions;
+}
+
 void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous) {
-  costs.labels[id] = make_labels(regions_[id].layout, costs.regions[id], previous);
-  const overlay::LabelLayout& layout = *regions_[id].layout;
-  regions_[id].bytes =
-      room_for(layout, bytes_of(*costs.labels[id]) - (layout.has_lengths() ? layout.length_bytes() : 0));
+  Region& region = regions_[id];
+  costs.labels[id] = make_labels(region.layout, costs.regions[id], previous);
+  region.sizes->labels = bytes_of(*costs.labels[id]) - (region.layout->has_lengths() ? region.sizes->lengths : 0);
+  region.is_warm = true;
 }
 
 // Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling. A node that is late
 // has had more calls meanwhile, and labels for those would make it later still.
-void LabelKeeper::weigh_calls(const map::Map& map, Instant now, Duration period) {
-  if (std::exchange(map_id_, map.id()) != map.id()) {
-    regions_.assign(map.regions().size(), {});
+void LabelKeeper::weigh(const overlay::Costs& costs, const overlay::Costs* last, Instant now, Duration period) {
+  if (std::exchange(map_id_, costs.map().id()) != costs.map().id()) {
+    regions_.assign(costs.map().regions().size(), {});
     chosen_.clear();
     demand_ = std::make_shared<LabelDemand>(regions_.size());
   }
-  if (now - weighed_ < kShortestSample) return;
-  const double seconds = to_seconds(now - std::exchange(weighed_, now));
+  const bool is_sample = now - weighed_ >= kShortestSample;
+  const double seconds = is_sample ? to_seconds(now - std::exchange(weighed_, now)) : 0;
   const double periods = std::max(1.0, seconds / to_seconds(period));
-  const double kept = std::exp(-seconds / to_seconds(kGainMemory));
-  for (const RegionId id : map.regions()) {
-    const auto weigh = [&](double& known, Duration saved, std::chrono::duration<double> a_segment) {
-      const double gain = saved / (periods * a_segment * std::max(1U, map.region(id).segments.size()));
-      // It rises at once, and falls over a few snapshots.
-      known = std::max(gain, std::lerp(gain, known, kept));
-    };
-    weigh(regions_[id].gain, demand_->take(id), kLabellingASegment);
-    weigh(regions_[id].gain_by_lengths, demand_->take_for_lengths(id), kMeasuringASegment);
-  }
-}
-
-void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, uint64_t left_bytes) {
-  const auto wants_lengths = [&] { return are_lengths_in_demand && bytes.value_or(0) + length_bytes < left_bytes; };
-  const auto make = [&] {
-    layout = std::make_shared<const overlay::LabelLayout>(cells, overlay::LabelLayout::kBlockSegments, wants_lengths());
-  };
-  if (!layout || layout->layout() != cells) {
-    make();
-    bytes = room_for(*layout, layout->most_label_bytes());
-    length_bytes = 2 * layout->length_bytes();
-    is_unfit = !layout->is_worth_labelling();
-  }
-  if (layout->has_lengths() != wants_lengths()) make();
-}
-
-std::vector<RegionId> LabelKeeper::mark_demand(const overlay::Costs& costs) {
-  // Those that have labels go first, so that memory does not change hands with every snapshot.
-  const auto merit = [&](RegionId id) {
-    return regions_[id].gain / (regions_[id].layout ? kGainToKeep : kGainToStart);
-  };
-  std::vector<RegionId> order;
-  for (const RegionId id : regions_.ids()) order.push_back(id);
-  std::ranges::sort(order, std::greater{}, merit);
-
-  std::chrono::duration<double> subsidies = kShareForSubsidies * threads_ * timers::kSnapshotPeriod;
-  const auto is_worth = [&](double its_merit, RegionId id, std::chrono::duration<double> a_segment) {
-    const auto work = a_segment * (regions_[id].still_for < kStill ? costs.map().region(id).segments.size() : 0);
-    if (its_merit >= 1) return true;
-    if (its_merit < kPartToSubsidize || work > subsidies) return false;
-    subsidies -= work;
-    return true;
-  };
-  for (const RegionId id : order)
-    regions_[id].is_in_demand =
-        costs.regions[id] && !regions_[id].is_unfit && is_worth(merit(id), id, kLabellingASegment);
-  for (const RegionId id : order) {
+  const double kept = std::exp(-seconds / to_seconds(kMemory));
+  const auto note = [&]<typename T>(T& known, T value) { known = std::max(value, value + (known - value) * kept); };
+  for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
-    const double needed = region.layout && region.layout->has_lengths() ? kGainToKeep : kGainToStart;
-    region.are_lengths_in_demand =
-        region.is_in_demand && is_worth(region.gain_by_lengths / needed, id, kMeasuringASegment);
+    const overlay::RegionCosts* const before = last != nullptr ? last->regions[id].get() : nullptr;
+    region.still_for = last != nullptr && before == costs.regions[id].get() ? std::min(region.still_for + 1, kStill) : 0;
+    note(region.changed, changed_share(costs.regions[id].get(), before));
+    if (!is_sample) continue;
+    const LabelDemand::Saved saved = demand_->take(id);
+    note(region.saved_by_labels, Seconds{saved.by_labels / periods});
+    note(region.saved_by_lengths, Seconds{saved.by_lengths / periods});
   }
-  return order;
 }
 
-std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t left_bytes) {
-  const std::vector<RegionId> order = mark_demand(costs);
-  const auto is_in_demand = [&](RegionId id) { return regions_[id].is_in_demand && !regions_[id].is_unfit; };
-
-  // Labels save several times as much as lengths of the same size, so lengths get only what all labels leave.
-  uint64_t for_later_labels = 0;
-  IdVector<RegionId, uint64_t> kept_for(regions_.size());
-  for (const RegionId id : order) {
-    const uint64_t bytes = is_in_demand(id) ? regions_[id].bytes.value_or(0) : 0;
-    if (for_later_labels + bytes < left_bytes) for_later_labels += kept_for[id] = bytes;
-  }
-
-  std::vector<RegionId> chosen;
-  size_t without_room = 0;
-  for (const RegionId id : order) {
+std::vector<LabelOffer> LabelKeeper::offers(const overlay::Costs& costs) {
+  std::vector<LabelOffer> offers;
+  for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
-    for_later_labels -= kept_for[id];
-    const bool is_wanted = is_in_demand(id) && region.bytes.value_or(0) < left_bytes;
-    if (is_wanted) region.lay_out(costs.regions[id]->shared_layout(), less(left_bytes, for_later_labels));
-    if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
-      without_room += is_in_demand(id);
+    if (!costs.regions[id] || region.saved_by_labels == Seconds{}) continue;
+    if (!region.sizes) {
+      region.lay_out(costs.regions[id]->shared_layout(), /*with_lengths=*/false);
       region.layout = nullptr;
-      continue;
     }
-    left_bytes -= region.bytes_in_all();
-    chosen.push_back(id);
+    if (!region.is_unfit) offers.push_back(region.offer(id));
   }
-  if (std::exchange(without_room_, without_room) != without_room || chosen.size() != chosen_.size())
-    spdlog::info("regions with labels: {}, and with no memory for them: {}", chosen.size(), without_room);
-  return chosen;
+  return offers;
+}
+
+uint64_t LabelKeeper::choose(const overlay::Costs& costs, Duration period) {
+  const LabelChoice choice = choose_labels(offers(costs), memory_->share(MemoryBudget::Use::kLabels),
+                                           kShareForSubsidies * threads_ * period);
+  uint64_t leaving_bytes = planned_bytes();
+  const std::vector<RegionId> before = std::exchange(chosen_, {});
+  size_t with_lengths = 0;
+  for (const auto [id, has_lengths] : choice.picks) {
+    Region& region = regions_[id];
+    const std::shared_ptr<const overlay::LabelLayout> layout = region.layout;
+    const uint64_t bytes = region.label_bytes() + (has_lengths ? region.length_bytes() : 0);
+    region.lay_out(costs.regions[id]->shared_layout(), has_lengths);
+    if (region.is_unfit) continue;
+    if (region.layout == layout) leaving_bytes -= region.charged;
+    region.charged = bytes;
+    chosen_.push_back(id);
+    with_lengths += has_lengths;
+  }
+  for (const RegionId id : before) {
+    if (std::ranges::count(chosen_, id) == 0) regions_[id].layout = nullptr;
+  }
+  if (std::tuple{chosen_.size(), with_lengths, choice.without_room} !=
+      std::tuple{before.size(), with_lengths_, without_room_}) {
+    spdlog::info("regions with labels: {}, with lengths too: {}, and with too little memory: {}", chosen_.size(),
+                 with_lengths, choice.without_room);
+  }
+  with_lengths_ = with_lengths;
+  without_room_ = choice.without_room;
+  return leaving_bytes;
 }
 
 }  // namespace kestrel::query

@@ -13,7 +13,7 @@
 #include "client/node_chooser.h"
 #include "map/library.h"
 #include "overlay/costs.h"
-#include "query/staging/label_keeper.h"
+#include "query/staging/label_demand.h"
 #include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 

@@ -26,6 +26,8 @@ constexpr Duration kHasteFor = 60s;
 constexpr Duration kMeasuringPeriod = 250ms;
 // Trimming the C library's heaps makes calls wait. It has been in vain if it frees under this part of the memory.
 constexpr uint64_t kTrimmedInVain = 256;
+// They are trimmed for the sake of labels only once they have grown by this part of it.
+constexpr uint64_t kSwollenBy = 32;
 constexpr Duration kPauseAfterTrim = 30s;
 constexpr Duration kPauseAfterVainTrim = 120s;
 
@@ -324,17 +326,21 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   return {};
 }
 
-// The most snapshots are alive now, so the next staging will not need what is idle.
+// The most snapshots are alive now, so the next staging will not need what is idle. Labels that have given way to an
+// overload leave the node roomy, but cannot come back until what the overload took has been given back.
 void Stager::give_back_idle_memory() {
   const Instant now = BootClock::now();
   MemoryAccount account = measure();
-  if (account.is_tight()) {
+  if (account.is_tight() || labels_.lacks_room()) {
     overlay::Heap::release_all_idle_pages();
     account = measure();
   }
-  if (account.is_tight() && now >= next_trim_) {
+  least_rest_ = std::min(least_rest_, account.rest());
+  const bool has_swollen = account.rest() > least_rest_ + account.limit / kSwollenBy;
+  if ((account.is_tight() || (labels_.lacks_room() && has_swollen)) && now >= next_trim_) {
     release_free_memory();
     const uint64_t before = std::exchange(account, measure()).own;
+    least_rest_ = account.rest();
     next_trim_ = now + (account.own + account.limit / kTrimmedInVain > before ? kPauseAfterVainTrim : kPauseAfterTrim);
   }
   const std::scoped_lock lock{mutex_};
@@ -347,8 +353,7 @@ void Stager::add_first_labels(Staged& staged) {
     const std::scoped_lock lock{mutex_};
     return wanted_[0] > staged.id();
   };
-  std::vector<RegionId> bare = labels_.chosen();
-  std::erase_if(bare, [&](RegionId region) { return staged.costs.labels[region] != nullptr; });
+  const std::vector<RegionId> bare = labels_.unfinished(staged.costs);
   if (bare.empty()) return;
   YieldingArena all{threads_};
   for (const RegionId region : bare) {

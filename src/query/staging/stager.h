@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "map/library.h"
+#include "query/staging/label_keeper.h"
 #include "query/staging/layouts.h"
 #include "query/staging/memory_account.h"
 #include "query/staging/shelf.h"
@@ -75,6 +76,8 @@ class Stager {
   LabelKeeper labels_;
   // Only stage_wanted touches these.
   Instant next_trim_;
+  // The least that MemoryAccount::rest() has been since the last trim.
+  uint64_t least_rest_ = UINT64_MAX;
   // The next four are of this map.
   std::string kept_map_;
   IdVector<RegionId, snapshot::SealedSpeeds> speeds_;
