@@ -45,7 +45,7 @@ uint64_t count_in(const std::filesystem::path& group, std::string_view name, std
 struct Pool {
   int64_t spare_for(uint64_t own) const {
     const uint64_t others = allocated - std::min(allocated, own);
-    const uint64_t kept_free = size / 16 + others / 4;
+    const uint64_t kept_free = others / 4;
     const double spare = static_cast<double>(size) - static_cast<double>(used + kept_free);
     return static_cast<int64_t>(spare * static_cast<double>(own) / static_cast<double>(own + others + 1));
   }

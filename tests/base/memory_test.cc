@@ -82,29 +82,29 @@ class SpareMemory : public testing::Test {
   const test::TempDir root_;
 };
 
-TEST_F(SpareMemory, IsAllButASixteenthForALoneProcessLessWhatIsMapped) {
-  EXPECT_EQ(spare_kib(), 60'000 - 8000);
+TEST_F(SpareMemory, IsAllThatIsNeitherAllocatedNorMappedForALoneProcess) {
+  EXPECT_EQ(spare_kib(), 64'000 - 8000);
   set_machine(8000, 30'000);
-  EXPECT_EQ(spare_kib(), 30'000 - 8000);
+  EXPECT_EQ(spare_kib(), 34'000 - 8000);
 }
 
 TEST_F(SpareMemory, IsDividedBetweenProcessesAndLeavesThemRoomToGrow) {
   set_machine(32'000, 0);
-  EXPECT_EQ(spare_kib(), (60'000 - 32'000 - 24'000 / 4) / 4);
+  EXPECT_EQ(spare_kib(), (64'000 - 32'000 - 24'000 / 4) / 4);
   set_machine(56'000, 6000);
-  EXPECT_EQ(spare_kib(), -2000);
+  EXPECT_EQ(spare_kib(), std::lround((2000 - 48'000 / 4.0) / 7));
 }
 
 TEST_F(SpareMemory, ObeysEachLimitedGroupOfEitherVersion) {
   write("proc/self/cgroup", "0::/a/b");
   write("sys/fs/cgroup/a/memory.max", "16384000");
   write("sys/fs/cgroup/a/memory.stat", "anon 8192000\nfile 8000000\nshmem 1024000\nfile_mapped 2048000");
-  EXPECT_EQ(spare_kib(), 15'000 - 11'000);
+  EXPECT_EQ(spare_kib(), 16'000 - 11'000);
   write("proc/self/cgroup", "4:memory:/a");
   write("sys/fs/cgroup/memory/a/memory.limit_in_bytes", "16384000");
   write("sys/fs/cgroup/memory/a/memory.stat",
         "shmem 0\ntotal_rss 8192000\ntotal_shmem 1024000\ntotal_mapped_file 1024000");
-  EXPECT_EQ(spare_kib(), 15'000 - 10'000);
+  EXPECT_EQ(spare_kib(), 16'000 - 10'000);
 }
 
 TEST(MemoryUse, CountsWhatTheProcessFills) {

@@ -148,7 +148,7 @@ TEST(MemoryAccount, TheLoanIsWhatIsSpareBeyondTheLimit) {
   EXPECT_EQ(account.loan(25'000, 160'000), 15'000);
   EXPECT_EQ(account.loan(5000, 160'000), 0);
   EXPECT_EQ(account.loan(-60'000, 160'000), 0);
-  EXPECT_EQ(account.loan(25'000, 72'000), 7500) << "its pages are not in memory yet";
+  EXPECT_EQ(account.loan(25'000, 72'000), 12'000) << "its pages are not in memory yet";
 }
 
 // These sizes were measured on a continent of 20 M segments under live traffic.

@@ -60,8 +60,8 @@ LabelOffer LabelKeeper::Region::offer(RegionId id) const {
 void LabelKeeper::Region::lay_out(const std::shared_ptr<const overlay::RegionLayout>& cells, bool with_lengths) {
   if (layout && layout->layout() == cells && layout->has_lengths() == with_lengths) return;
   layout = std::make_shared<const overlay::LabelLayout>(cells, overlay::LabelLayout::kBlockSegments, with_lengths);
-  sizes = Sizes{layout->bytes(), layout->most_label_bytes(), sizes ? sizes->labels : std::nullopt,
-                layout->length_bytes()};
+  sizes =
+      Sizes{layout->bytes(), layout->most_label_bytes(), sizes ? sizes->labels : std::nullopt, layout->length_bytes()};
   is_warm = false;
   is_unfit = !layout->is_worth_labelling();
   if (is_unfit) layout = nullptr;
@@ -163,7 +163,8 @@ void LabelKeeper::weigh(const overlay::Costs& costs, const overlay::Costs* last,
   for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
     const overlay::RegionCosts* const before = last != nullptr ? last->regions[id].get() : nullptr;
-    region.still_for = last != nullptr && before == costs.regions[id].get() ? std::min(region.still_for + 1, kStill) : 0;
+    region.still_for =
+        last != nullptr && before == costs.regions[id].get() ? std::min(region.still_for + 1, kStill) : 0;
     note(region.changed, changed_share(costs.regions[id].get(), before));
     if (!is_sample) continue;
     const LabelDemand::Saved saved = demand_->take(id);
@@ -187,8 +188,8 @@ std::vector<LabelOffer> LabelKeeper::offers(const overlay::Costs& costs) {
 }
 
 uint64_t LabelKeeper::choose(const overlay::Costs& costs, Duration period) {
-  const LabelChoice choice = choose_labels(offers(costs), memory_->share(MemoryBudget::Use::kLabels),
-                                           kShareForSubsidies * threads_ * period);
+  const LabelChoice choice =
+      choose_labels(offers(costs), memory_->share(MemoryBudget::Use::kLabels), kShareForSubsidies * threads_ * period);
   uint64_t leaving_bytes = planned_bytes();
   const std::vector<RegionId> before = std::exchange(chosen_, {});
   size_t with_lengths = 0;

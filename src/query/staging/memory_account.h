@@ -37,7 +37,7 @@ struct MemoryAccount {
   // even if they are not in memory, or are charged to another cgroup.
   uint64_t loan(int64_t spare, uint64_t usable) const {
     const int64_t room =
-        std::min(static_cast<int64_t>(own + pages) + spare, static_cast<int64_t>(usable - usable / 16));
+        std::min(static_cast<int64_t>(own + pages) + spare, static_cast<int64_t>(usable));
     return std::max<int64_t>(0, room - static_cast<int64_t>(limit));
   }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
