@@ -36,8 +36,7 @@ struct MemoryAccount {
   // Returns what labels may borrow beyond the limit, given spare_memory_bytes() and usable_memory_bytes(). Pages count
   // even if they are not in memory, or are charged to another cgroup.
   uint64_t loan(int64_t spare, uint64_t usable) const {
-    const int64_t room =
-        std::min(static_cast<int64_t>(own + pages) + spare, static_cast<int64_t>(usable));
+    const int64_t room = std::min(static_cast<int64_t>(own + pages) + spare, static_cast<int64_t>(usable));
     return std::max<int64_t>(0, room - static_cast<int64_t>(limit));
   }
   // Layouts, speeds, calls, connections, and what the C library keeps of those that have gone.
