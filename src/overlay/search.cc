@@ -1,5 +1,6 @@
 #include "overlay/search.h"
 
+#include <boost/container/static_vector.hpp>
 #include <ranges>
 
 #include "map/path.h"
@@ -75,6 +76,19 @@ const Step& climb_region(const Costs& costs, std::span<const map::Position> posi
   return *step;
 }
 
+// As Search::best_stop chooses, by the times to the stops.
+std::optional<ChosenStop> choose_stop(std::span<const TimedEnd> stops, std::span<const uint32_t> times) {
+  const auto rank = [&](uint32_t stop) {
+    return std::pair{uint64_t{times[stop]} + stops[stop].head_start_ms, times[stop]};
+  };
+  std::optional<ChosenStop> best;
+  for (uint32_t stop = 0; stop < stops.size(); ++stop) {
+    if (std::max(times[stop], stops[stop].head_start_ms) >= kNoPath) continue;
+    if (!best || rank(stop) < rank(best->index)) best = {stop, times[stop]};
+  }
+  return best;
+}
+
 Boundary boundary_for(Direction direction) { return direction == Direction::kFromSource ? kExits : kEntries; }
 
 Label label_of(const Step& step, Direction direction) {
@@ -134,6 +148,7 @@ struct Search::Scratch {
   LabelTrips by_labels{arena, routes};
   TripSearch trips{arena, odometer, routes, by_labels};
   ThinSearch thin{arena, trips};
+  Matrix leg;
 };
 
 Search::Search() : scratch_(std::make_unique<Scratch>()) {}
@@ -163,18 +178,45 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   return matrix;
 }
 
-std::optional<ChosenStop> Search::best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops) {
-  return scratch_->thin.near().best_stop(costs, source, stops);
+// A length costs several times as much as a time, so of stops that are not near it measures only the best.
+std::optional<ChosenStop> Search::best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops,
+                                            bool with_length, std::vector<RegionId>& regions) {
+  ThinSearch& thin = scratch_->thin;
+  std::optional<ChosenStop> best = thin.near().best_stop(costs, source, stops, regions);
+  Matrix& leg = scratch_->leg;
+  leg.regions.clear();
+  const RegionLabels* const labels = best ? nullptr : labels_at(costs, source);
+  if (best) {
+    if (!with_length) best->length_cm = 0;
+  } else if (stops.size() <= (labels != nullptr ? kFewTargets : 1)) {
+    boost::container::static_vector<End, kFewTargets> ends;
+    for (const TimedEnd& stop : stops) ends.push_back(stop.end);
+    leg = matrix(costs, {&source, 1}, {ends.data(), ends.size()}, with_length);
+    best = choose_stop(stops, leg.times_ms);
+    if (best && with_length) best->length_cm = leg.lengths_cm[best->index];
+  } else {
+    best = choose_stop(stops, thin.time_stops(costs, source, stops));
+    if (!best) return best;
+    const End& stop = stops[best->index].end;
+    if (with_length && labels != nullptr && has_lengths(*labels)) {
+      leg = matrix(costs, {&source, 1}, {&stop, 1}, true);
+    } else if (with_length || !thin.add_regions_within(best->time_ms, leg.regions)) {
+      leg.times_ms.assign(1, best->time_ms);
+      leg.lengths_cm.assign(with_length ? 1 : 0, 0);
+      scratch_->trips.fill_pair(costs, source, stop, 0, leg);
+    }
+    if (with_length) best->length_cm = leg.lengths_cm.front();
+  }
+  if (!best) return best;
+  add_regions(regions, leg.regions);
+  add_regions_of(costs, std::array{source, stops[best->index].end}, regions);
+  return best;
 }
 
 void Search::expect(const Costs& costs, std::span<const ComingTrip> trips) {
   scratch_->arena.clear();
   expect_at_hubs(costs, trips, scratch_->arena);
   expect_in_cells(costs, trips, scratch_->arena);
-}
-
-void Search::expect_stops(const Costs& costs, std::span<const ComingTrip> trips) {
-  scratch_->thin.near().expect(costs, trips);
 }
 
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {

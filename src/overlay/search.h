@@ -176,14 +176,13 @@ class Search {
   Matrix matrix(const Costs& costs, std::span<const End> sources, std::span<const End> targets, bool with_lengths);
 
   // The stop by which a source is soonest at its goal, given each one's time onwards, which may be kNoPath. In a tie it
-  // is the one that is reached first, and then the first in the list. It is quick, but may not answer, as for stops
-  // that are far. If it does, the path stays in the source's region.
-  std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
+  // is the one that is reached first, and then the first in the list. Nothing if there is none. All ends must be
+  // positions. Without `with_length` its length is 0. It adds regions as a Matrix has them for that pair.
+  std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops,
+                                      bool with_length, std::vector<RegionId>& regions);
 
   // Starts loading what these trips' searches will read, so that their cache misses overlap. It changes no answer.
   void expect(const Costs& costs, std::span<const ComingTrip> trips);
-  // Does the same for the calls of best_stop() that are to come.
-  void expect_stops(const Costs& costs, std::span<const ComingTrip> trips);
 
   // Nothing if there is no path. A label without lengths leaves its stretch out of the route's length.
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);

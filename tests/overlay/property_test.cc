@@ -14,6 +14,7 @@
 #include "overlay/labels/fan_lengths.h"
 #include "overlay/labels/near_search.h"
 #include "overlay/search.h"
+#include "overlay/search/region_set.h"
 #include "support/maps.h"
 
 namespace kestrel::overlay {
@@ -69,6 +70,7 @@ class Trial {
   void run() {
     ASSERT_NO_FATAL_FAILURE(check_routes());
     check_matrices(all_);
+    check_best_stops(all_);
     const Costs some = hold_some_regions();
     check_matrices(some);
     check_routes_with_gaps(some);
@@ -86,6 +88,7 @@ class Trial {
   size_t lines_by_labels() const { return lines_by_labels_; }
   size_t lengths_by_labels() const { return lengths_by_labels_; }
   size_t near_lengths() const { return near_lengths_; }
+  size_t near_lengths_across() const { return near_lengths_across_; }
   size_t best_stops() const { return best_stops_; }
 
  private:
@@ -209,13 +212,18 @@ class Trial {
       const size_t i = pair / targets_.size(), j = pair % targets_.size();
       std::array<uint32_t, 2> times{};
       std::array<uint64_t, 2> lengths_cm{};
-      if (!near.run(costs, std::array{End{sources_[i]}, End{sources_[i + 1]}}, {targets_[j]}, times, lengths_cm))
-        continue;
+      std::vector<RegionId> regions;
+      const std::array two{End{sources_[i]}, End{sources_[i + 1]}};
+      if (!near.run(costs, two, {targets_[j]}, times, lengths_cm, regions)) continue;
       for (size_t k = 0; k < times.size(); ++k) {
         if (times[k] == kNoPath) continue;
         ASSERT_EQ(times[k], route(i + k, j).value().time_ms) << "pair " << pair;
         if (lengths_cm[k] == PathTree::kUntold) continue;
         ++near_lengths_;
+        near_lengths_across_ += route(i + k, j).value().regions.size() > 1 ? 1 : 0;
+        for (const Positions* end : {&sources_[i + k], &targets_[j]})
+          add_region(regions, map_.region_of(end->front().segment));
+        ASSERT_TRUE(std::ranges::includes(regions, route(i + k, j).value().regions)) << "pair " << pair;
         ASSERT_EQ(lengths_cm[k], route(i + k, j).value().length_cm) << "pair " << pair;
       }
     }
@@ -225,20 +233,26 @@ class Trial {
   void check_best_stops(const Costs& costs) {
     for (size_t pair = 0; pair < routes_.size(); ++pair) {
       const size_t source = pair / targets_.size();
+      const bool with_length = pair % 4 != 0;
       std::vector<TimedEnd> stops;
+      std::vector<RegionId> regions, passed;
       std::optional<std::tuple<uint64_t, uint32_t, uint32_t, uint64_t>> best;
-      for (uint32_t stop = 0; stop < 3; ++stop) {
+      for (uint32_t stop = 0, count = 1 + random_.below(4); stop < count; ++stop) {
         const size_t target = random_.chance(0.5) ? pair % targets_.size() : random_.below(targets_.size());
         const Route leg = route(source, target).value_or(Route{kNoPath});
         const uint32_t onwards_ms = random_.chance(0.1)   ? kNoPath
                                     : random_.chance(0.5) ? 200'000 - std::min(leg.time_ms, 200'000U)
                                                           : random_.below(200'000);
-        stops.push_back({{targets_[target]}, onwards_ms});
-        const std::tuple own{uint64_t{leg.time_ms} + onwards_ms, leg.time_ms, stop, leg.length_cm};
-        if (leg.time_ms != kNoPath && onwards_ms != kNoPath && (!best || own < *best)) best = own;
+        stops.push_back({end_at(targets_[target]), onwards_ms});
+        const std::tuple own{uint64_t{leg.time_ms} + onwards_ms, leg.time_ms, stop, with_length ? leg.length_cm : 0};
+        if (leg.time_ms == kNoPath || onwards_ms == kNoPath || (best && *best < own)) continue;
+        best = own;
+        passed = leg.regions;
       }
-      const std::optional<ChosenStop> found = search_.best_stop(costs, {sources_[source]}, stops);
+      const auto found = search_.best_stop(costs, end_at(sources_[source]), stops, with_length, regions);
+      ASSERT_EQ(found.has_value(), best.has_value()) << "pair " << pair;
       if (!found) continue;
+      ASSERT_TRUE(std::ranges::includes(regions, passed)) << "pair " << pair;
       ++best_stops_;
       const uint64_t whole_ms = uint64_t{found->time_ms} + stops[found->index].head_start_ms;
       ASSERT_EQ(std::tuple(whole_ms, found->time_ms, found->index, found->length_cm), best) << "pair " << pair;
@@ -363,6 +377,7 @@ class Trial {
   size_t lines_by_labels_ = 0;
   size_t lengths_by_labels_ = 0;
   size_t near_lengths_ = 0;
+  size_t near_lengths_across_ = 0;
   size_t best_stops_ = 0;
 };
 
@@ -382,18 +397,20 @@ class EveryWidth : public testing::TestWithParam<int64_t> {
 };
 
 TEST_P(EveryWidth, NastyMaps) {
-  size_t lines_by_labels = 0, lengths_by_labels = 0, near_lengths = 0, best_stops = 0;
+  size_t lines_by_labels = 0, lengths_by_labels = 0, near_lengths = 0, near_lengths_across = 0, best_stops = 0;
   for_each_seed(200, [&](uint64_t seed) {
     Trial trial{test::random_map(seed), seed, 14};
     trial.run();
     lines_by_labels += trial.lines_by_labels();
     lengths_by_labels += trial.lengths_by_labels();
     near_lengths += trial.near_lengths();
+    near_lengths_across += trial.near_lengths_across();
     best_stops += trial.best_stops();
   });
   EXPECT_GT(lines_by_labels, 1000);
   EXPECT_GT(lengths_by_labels, 2000);
   EXPECT_GT(near_lengths, 2000);
+  EXPECT_GT(near_lengths_across, 1000);
   EXPECT_GT(best_stops, 1000);
 }
 

@@ -13,6 +13,7 @@
 
 #include "overlay/labels/gate_search.h"
 #include "overlay/labels/told_lengths.h"
+#include "overlay/search/region_set.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
@@ -25,14 +26,13 @@ using List = boost::container::small_vector<T, kUsual>;
 // differ. The search cannot go on once a start has been added.
 class GateLengths {
  public:
-  GateLengths(const map::Map& map, const GateSearch& search, GateRoom& room, Arena& arena)
+  GateLengths(const map::Map& map, GateSearch& search, GateRoom& room, Arena& arena)
       : map_(map), search_(search), room_(room), arena_(arena) {}
 
   // Starts loading what the last steps read.
   void expect_last_leaves(std::span<const LateTarget> targets) const {
     for (const LateTarget& target : targets) {
-      const GateRoom::LastLeaf* const last =
-          search_.visit_of(search_.labels().blocks().leaf_number(target.segment)).last;
+      const GateRoom::LastLeaf* const last = search_.visit_of(search_.leaves().leaf_of(target.segment)).last;
       if (last == nullptr || &target != last->targets.data()) continue;
       const IdRange<SegmentId> segments = last->cell->segments;
       prefetch_exactly(&map_.segment(segments.first), segments.size() * sizeof(map::Segment));
@@ -45,8 +45,9 @@ class GateLengths {
   // Adds the paths from a position that take its source's time, if there are any. The search must have found them all.
   HWY_INLINE void add_foot(uint32_t leaf, map::Position at, uint32_t source, uint32_t time) {
     const Visit& visit = search_.visit_of(leaf);
-    const BlockLeaf& own = search_.labels().blocks().leaves[leaf];
-    const Departure from{search_.labels(), own, at};
+    const NearLeaves::Leaf near = search_.leaves()[leaf];
+    const BlockLeaf& own = near.shape();
+    const Departure from{*near.labels, own, at};
     const uint32_t vertex = at.segment.value - own.first_segment.value;
     if (from.to_head <= time) {
       prefetch(&map_.segment(at.segment).length_cm);
@@ -81,6 +82,12 @@ class GateLengths {
   HWY_INLINE uint64_t length_of(uint32_t node) {
     Ways& ways = nodes_[node].ways;
     return ways.strides.size == 0 ? ways.length_cm : measure(ways);
+  }
+
+  // After walk(): adds the regions that the paths enter.
+  void add_regions_entered(std::vector<RegionId>& regions) const {
+    for (const Node& node : nodes_)
+      add_region(regions, search_.leaves()[room_.visits[node.slot / kWidth].leaf].labels->blocks().cells->region);
   }
 
   // Takes in the lengths of the feet's paths.
@@ -208,7 +215,7 @@ class GateLengths {
   }
 
   const map::Map& map_;
-  const GateSearch& search_;
+  GateSearch& search_;
   GateRoom& room_;
   Arena& arena_;
   List<Node, 192> nodes_;

@@ -41,14 +41,17 @@ struct GateRoom {
     uint32_t first_slot = 0;
   };
 
-  // Empties the room, and readies it for a region with so many leaves.
+  // Empties the room, and readies it for so many leaves.
   void clear(uint32_t leaves) {
     for (const Visit& visit : std::span{visits + 1, panels - 1}) panels_of_leaves[visit.leaf] = 0;
-    if (panels_of_leaves.size() <= leaves) panels_of_leaves.resize(leaves + 1);
+    make_room_for(leaves);
     std::fill_n(has_news, panels, 0);
     panels = 1;
     rows[0].first = from_exits;
     from_exits[0] = kNoPath;
+  }
+  void make_room_for(uint32_t leaves) {
+    if (panels_of_leaves.size() < leaves) panels_of_leaves.resize(leaves);
   }
   // 0 unless it is open.
   uint32_t panel_of(uint32_t leaf) const { return panels_of_leaves[leaf]; }

@@ -16,11 +16,12 @@
 #include "overlay/labels/block_end.h"
 #include "overlay/labels/gate_room.h"
 #include "overlay/labels/label_lanes.h"
+#include "overlay/labels/near_leaves.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-// Borrows its arguments. The labels must have lengths.
+// Borrows its arguments. The labels must have lengths. Leaves are numbered by its NearLeaves.
 class GateSearch {
  public:
   using Visit = GateRoom::Visit;
@@ -35,23 +36,24 @@ class GateSearch {
     uint32_t least_unknown = kNoPath;
   };
 
-  // It keeps to some leaves.
+  // It keeps to some leaves of one region.
   GateSearch(const RegionLabels& labels, Run leaves, GateRoom& room, Arena& arena)
-      : labels_(labels), blocks_(labels.blocks()), leaves_(leaves), room_(room), arena_(arena) {
-    room.clear(blocks_.leaf_exits.outside);
-  }
+      : GateSearch(labels, leaves, nullptr, room, arena) {}
+  // It goes on into any other region that has lengths.
+  GateSearch(const RegionLabels& labels, const overlay::Costs& costs, GateRoom& room, Arena& arena)
+      : GateSearch(labels, {0, labels.blocks().leaf_exits.outside}, &costs, room, arena) {}
 
-  // Call it once. The targets must be sorted.
+  // Call it once. The targets must be sorted, and none may lie outside.
   void start(std::span<const LateTarget> targets) {
     for (const LateTarget& target : targets) {
-      const uint32_t leaf = blocks_.leaf_number(target.segment);
-      prefetch(&blocks_.leaves[leaf]);
-      prefetch(blocks_.cells + blocks_.leaf_parts[leaf].cell);
+      const uint32_t leaf = near_.leaf_of(target.segment);
+      prefetch(&near_[leaf].shape());
+      prefetch(near_[leaf].cell().cell);
       open(leaf);
     }
     for (size_t first = 0, end = 0; first < targets.size() && !is_full_; first = end) {
-      const uint32_t leaf = blocks_.leaf_number(targets[first].segment);
-      const CellCosts cell = cell_of(leaf);
+      const uint32_t leaf = near_.leaf_of(targets[first].segment);
+      const CellCosts cell = near_[leaf].cell();
       prefetch_start(cell, kEntries, targets[first]);
       while (end < targets.size() && cell->segments.contains(targets[end].segment)) ++end;
       Visit& visit = room_.visits[room_.panel_of(leaf)];
@@ -67,8 +69,9 @@ class GateSearch {
 
   // Starts loading what the search reads there. Returns the leaf's first panel, or 0 if there is no room.
   HWY_INLINE uint32_t open(uint32_t leaf) {
+    if (HWY_UNLIKELY(!near_.is_at_home(leaf))) return open_abroad(leaf);
     const uint32_t panel = room_.panel_of(leaf);
-    return panel != 0 ? panel : add(leaf);
+    return panel != 0 ? panel : add(leaf, labels_.lengths(blocks_.leaf_parts[leaf]));
   }
 
   // Lists the gates of the next wave, and raises the horizon.
@@ -104,11 +107,11 @@ class GateSearch {
   [[gnu::flatten, gnu::noinline]] void pass() {
     GateRoom& room = room_;
     const LeafExits numbers = blocks_.leaf_exits;
-    const uint16_t* const panels = room.panels_of_leaves.data();
+    if (HWY_UNLIKELY(near_.has_left_home())) renumber_links();
     for (uint32_t* exit = room.exits; const uint32_t slot : wave_) {
       const uint32_t link = room.links[slot / kWidth][slot % kWidth];
-      const uint32_t panel = panels[numbers.leaf_of(link)];
-      *exit++ = HWY_LIKELY(panel != 0) ? panel * kWidth + numbers.exit_of(link) : cross(link);
+      const uint32_t panel = room.panel_of(numbers.leaf_of(link));
+      *exit++ = HWY_LIKELY(panel != 0) ? panel * kWidth + numbers.exit_of(link) : cross(link, slot);
     }
     for (const uint32_t* next = room.exits; const uint32_t slot : wave_) {
       const uint32_t exit = *next++, time = room.passed[slot] = room.times[slot];
@@ -137,7 +140,8 @@ class GateSearch {
   // For a position in a leaf that is open.
   HWY_INLINE Estimate estimate(uint32_t leaf, map::Position source) const {
     const Visit& visit = visit_of(leaf);
-    const Departure from{labels_, blocks_.leaves[leaf], source};
+    const NearLeaves::Leaf own = near_[leaf];
+    const Departure from{*own.labels, own.shape(), source};
     const Vector known = hn::Set(kTag, horizon());
     Vector best = hn::Set(kTag, kNoPath), unknown = best;
     for_each_vector(visit.lengths.exits, [&](uint32_t i) HWY_ATTR {
@@ -154,7 +158,7 @@ class GateSearch {
   }
 
   const Visit& visit_of(uint32_t leaf) const { return room_.visits[room_.panel_of(leaf)]; }
-  const RegionLabels& labels() const { return labels_; }
+  NearLeaves& leaves() { return near_; }
 
   // Calls use(i) for the vectors of whole panels, so that their number is nearly always the same.
   HWY_INLINE static void for_each_vector(uint32_t size, const auto& use) {
@@ -183,8 +187,12 @@ class GateSearch {
   // Longer waves pass more gates twice, and shorter ones take more looks at each leaf.
   static constexpr uint32_t kWaveMs = 16'000;
 
+  GateSearch(const RegionLabels& labels, Run leaves, const overlay::Costs* costs, GateRoom& room, Arena& arena)
+      : labels_(labels), blocks_(labels.blocks()), leaves_(leaves), near_(labels, costs), room_(room), arena_(arena) {
+    room.clear(near_.count());
+  }
+
   HWY_INLINE static Vector no_path() { return hn::Set(kTag, kNoPath); }
-  CellCosts cell_of(uint32_t leaf) const { return {blocks_.cells + blocks_.leaf_parts[leaf].cell, labels_.words()}; }
 
   static uint32_t time_in_leaf(const GateRoom::LastLeaf& leaf, map::Position source) {
     uint32_t time = time_to_head(leaf.cell, source) + leaf.times[leaf.cell->segments.index_of(source.segment)];
@@ -202,15 +210,44 @@ class GateSearch {
   }
 
   // For a gate from a leaf that is not open. Returns its slot as an exit, or 0 if the search does not go there.
-  HWY_INLINE uint32_t cross(uint32_t link) {
+  HWY_INLINE uint32_t cross(uint32_t link, uint32_t slot) {
     const uint32_t leaf = blocks_.leaf_exits.leaf_of(link);
-    const uint32_t panel = leaf - leaves_.first < leaves_.size ? add(leaf) : 0;
+    if (HWY_UNLIKELY(leaf - leaves_.first >= leaves_.size))
+      return near_.may_leave_home() ? cross_abroad(link, slot) : 0;
+    const uint32_t panel = add(leaf, labels_.lengths(blocks_.leaf_parts[leaf]));
     return panel == 0 ? 0 : panel * kWidth + blocks_.leaf_exits.exit_of(link);
   }
 
-  HWY_INLINE uint32_t add(uint32_t leaf) {
+  [[gnu::noinline]] uint32_t cross_abroad(uint32_t link, uint32_t slot) {
+    NearLeaves::Exit before{blocks_.leaf_exits.leaf_of(link), blocks_.leaf_exits.exit_of(link)};
+    if (before.leaf == near_.outside()) {
+      const Visit& visit = room_.visits[slot / kWidth];
+      before = near_.exit_behind(visit.leaf, slot - visit.first_slot);
+    }
+    const uint32_t panel = before.leaf == near_.outside() ? 0 : open(before.leaf);
+    return panel == 0 ? 0 : panel * kWidth + before.exit;
+  }
+
+  [[gnu::noinline]] uint32_t open_abroad(uint32_t leaf) {
+    room_.make_room_for(near_.count());
+    if (const uint32_t known = room_.panel_of(leaf)) return known;
+    const NearLeaves::Leaf own = near_[leaf];
+    return add(leaf, own.labels->lengths(own.part()));
+  }
+
+  // This waits until a wave needs them, by when they have been loaded.
+  [[gnu::noinline]] void renumber_links() {
+    for (; renumbered_ < room_.panels; ++renumbered_) {
+      const Visit& visit = room_.visits[renumbered_];
+      if (near_.is_at_home(visit.leaf) || visit.first_slot != renumbered_ * kWidth) continue;
+      auto* const links = arena_.take<uint32_t>(visit.lengths.entries);
+      near_.renumber_links(visit.leaf, links);
+      for (uint32_t i = 0; i < visit.lengths.entries; i += kWidth) room_.links[renumbered_ + i / kWidth] = links + i;
+    }
+  }
+
+  HWY_INLINE uint32_t add(uint32_t leaf, const LeafLengths lengths) {
     GateRoom& room = room_;
-    const LeafLengths lengths = labels_.lengths(blocks_.leaf_parts[leaf]);
     const uint32_t first = room.panels, width = std::max(lengths.entries, lengths.exits);
     if (HWY_UNLIKELY(first + width / kWidth >= GateRoom::kMostPanels)) {
       is_full_ = true;
@@ -240,6 +277,7 @@ class GateSearch {
   const RegionLabels& labels_;
   const Blocks& blocks_;
   const Run leaves_;
+  NearLeaves near_;
   GateRoom& room_;
   Arena& arena_;
   std::span<const uint32_t> wave_;
@@ -247,6 +285,8 @@ class GateSearch {
   uint32_t limit_ = 2 * kWaveMs;
   // The least time of a gate that is still to be passed.
   uint32_t next_ = 0;
+  // The panels before this have links in the home's numbers.
+  uint32_t renumbered_ = 1;
   bool is_full_ = false;
   size_t passes_ = 0;
 };

@@ -19,8 +19,10 @@ namespace {
 // A search that has passed so many gates has cost about as much as the hubs would.
 constexpr size_t kMostPasses = 1200;
 constexpr size_t kMostPassesAFoot = 20;
-// For sources in more blocks the hubs are faster. See journal/near-search.md.
-constexpr size_t kMostBlocks = 3;
+// For sources in more blocks the hubs are faster. See journal/near-search.md and calls-near-borders.md.
+constexpr size_t kMostBlocks = 5;
+// Hubs cannot serve sources in another region, and the cells take several times as long.
+constexpr size_t kMostBlocksAcross = 12;
 
 // One position of a source.
 struct NearFoot {
@@ -31,36 +33,46 @@ struct NearFoot {
 
 class NearFan {
  public:
-  NearFan(const map::Map& map, const RegionLabels& labels, GateRoom& room, Arena& arena)
-      : labels_(labels),
-        blocks_(labels.blocks()),
-        room_(room),
+  NearFan(const overlay::Costs& costs, const RegionLabels& labels, GateRoom& room, Arena& arena)
+      : blocks_(labels.blocks()),
         arena_(arena),
-        search_(labels, {0, blocks_.leaf_exits.outside}, room, arena),
-        paths_(map, search_, room, arena) {}
+        search_(labels, costs, room, arena),
+        paths_(costs.map(), search_, room, arena) {}
 
   HWY_INLINE bool run(std::span<const End> sources, std::span<const LateTarget> targets, std::span<uint32_t> times,
-                      std::span<uint64_t> lengths_cm) {
+                      std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions) {
+    NearLeaves& leaves = search_.leaves();
     blocks_.prefetch_leaf_of(targets.front().segment);
     if (!list_feet(sources)) return false;
-    prefetch(&blocks_.leaf_parts[blocks_.leaf_number(targets.front().segment)]);
-    for (NearFoot& foot : feet_) {
-      foot.leaf = blocks_.leaf_number(foot.at.segment);
-      prefetch(&blocks_.leaves[foot.leaf]);
-      prefetch(&blocks_.leaf_parts[foot.leaf]);
+    for (const LateTarget& target : {targets.front(), targets.back()}) {
+      const uint32_t leaf = leaves.leaf_of(target.segment);
+      if (leaf == leaves.outside()) return false;
+      prefetch(&leaves[leaf].part());
     }
-    if (count_blocks() > kMostBlocks) return false;
+    const auto is_outside = [&](const LateTarget& target) {
+      return leaves.leaf_of(target.segment) == leaves.outside();
+    };
+    if (leaves.has_left_home() && std::ranges::any_of(targets, is_outside)) return false;
+    for (NearFoot& foot : feet_) {
+      foot.leaf = leaves.leaf_of(foot.at.segment);
+      if (foot.leaf == leaves.outside()) return false;
+      prefetch(&leaves[foot.leaf].shape());
+      prefetch(&leaves[foot.leaf].part());
+    }
+    if (feet_.size() > kMostBlocks && count_blocks() > (leaves.has_left_home() ? kMostBlocksAcross : kMostBlocks))
+      return false;
     search_.start(targets);
     for (const NearFoot& foot : feet_) {
-      const BlockLeaf& leaf = blocks_.leaves[foot.leaf];
-      prefetch(labels_.words() + blocks_.segments.index_of(foot.at.segment));
-      touch(bytes_at(row_of(labels_, leaf, foot.at.segment), leaf.exits + kLanes));
+      const NearLeaves::Leaf leaf = leaves[foot.leaf];
+      prefetch(leaf.labels->words() + leaf.labels->blocks().segments.index_of(foot.at.segment));
+      touch(bytes_at(row_of(*leaf.labels, leaf.shape(), foot.at.segment), leaf.shape().exits + kLanes));
       search_.open(foot.leaf);
     }
     if (search_.is_full()) return false;
     paths_.expect_last_leaves(targets);
     find_times(times);
     measure(times, lengths_cm);
+    if (leaves.has_left_home()) paths_.add_regions_entered(regions);
     return true;
   }
 
@@ -73,8 +85,7 @@ class NearFan {
     for (uint32_t source = 0; source < sources.size(); ++source) {
       if (sources[source].label != nullptr) return false;
       for (const map::Position at : sources[source].positions) {
-        if (!blocks_.segments.contains(at.segment)) return false;
-        blocks_.prefetch_leaf_of(at.segment);
+        if (blocks_.segments.contains(at.segment)) blocks_.prefetch_leaf_of(at.segment);
         feet[count++] = {at, source};
       }
     }
@@ -83,9 +94,9 @@ class NearFan {
   }
 
   // A few may count as one.
-  HWY_INLINE size_t count_blocks() const {
+  HWY_INLINE size_t count_blocks() {
     uint64_t seen = 0;
-    for (const NearFoot& foot : feet_) seen |= uint64_t{1} << blocks_.leaves[foot.leaf].block % 64;
+    for (const NearFoot& foot : feet_) seen |= uint64_t{1} << search_.leaves()[foot.leaf].shape().block % 64;
     return std::popcount(seen);
   }
 
@@ -122,9 +133,7 @@ class NearFan {
     paths_.measure_feet(lengths_cm);
   }
 
-  const RegionLabels& labels_;
   const Blocks& blocks_;
-  GateRoom& room_;
   Arena& arena_;
   GateSearch search_;
   GateLengths paths_;
@@ -133,10 +142,10 @@ class NearFan {
 
 }  // namespace
 
-bool run_near_fan(const map::Map& map, const RegionLabels& labels, GateRoom& room, Arena& arena,
+bool run_near_fan(const overlay::Costs& costs, const RegionLabels& labels, GateRoom& room, Arena& arena,
                   std::span<const End> sources, std::span<const LateTarget> targets, std::span<uint32_t> times,
-                  std::span<uint64_t> lengths_cm) {
-  return NearFan{map, labels, room, arena}.run(sources, targets, times, lengths_cm);
+                  std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions) {
+  return NearFan{costs, labels, room, arena}.run(sources, targets, times, lengths_cm, regions);
 }
 
 }  // namespace kestrel::overlay::kernels::HWY_NAMESPACE
@@ -160,15 +169,15 @@ constexpr double kNearTripM = 1200;
 }  // namespace
 
 bool NearSearch::run(const Costs& costs, std::span<const End> sources, const End& target, std::span<uint32_t> times,
-                     std::span<uint64_t> lengths_cm) {
+                     std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions) {
   if (target.label != nullptr) return false;
   targets_.clear();
   for (const map::Position at : target.positions) targets_.push_back({at});
-  return run_to_targets(costs, sources, target.place, times, lengths_cm);
+  return run_to_targets(costs, sources, target.place, times, lengths_cm, regions);
 }
 
-std::optional<ChosenStop> NearSearch::best_stop(const Costs& costs, const End& source,
-                                                std::span<const TimedEnd> stops) {
+std::optional<ChosenStop> NearSearch::best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops,
+                                                std::vector<RegionId>& regions) {
   if (stops.empty() || stops.size() > UINT8_MAX) return std::nullopt;
   const uint32_t least_ms = std::ranges::min(stops, {}, &TimedEnd::head_start_ms).head_start_ms;
   // A stop's tag is its rank in a tie.
@@ -184,64 +193,23 @@ std::optional<ChosenStop> NearSearch::best_stop(const Costs& costs, const End& s
   }
   uint32_t time = kNoPath;
   uint64_t length_cm = PathTree::kUntold;
-  run_to_targets(costs, {&source, 1}, stops.front().end.place, {&time, 1}, {&length_cm, 1});
+  run_to_targets(costs, {&source, 1}, stops.front().end.place, {&time, 1}, {&length_cm, 1}, regions);
   if (length_cm == PathTree::kUntold) return std::nullopt;
   const uint32_t stop = ranked[length_cm >> kTagShift];
   return ChosenStop{stop, time - (stops[stop].head_start_ms - least_ms), length_cm % (uint64_t{1} << kTagShift)};
 }
 
-// Each search would begin by waiting for five loads in a row. Here all ends take each of those steps together.
-void NearSearch::expect(const Costs& costs, std::span<const ComingTrip> trips) {
-  struct ComingEnd {
-    const RegionLabels* labels;
-    SegmentId segment;
-    bool is_target;
-    uint32_t leaf = 0;
-  };
-  if (costs.labels.empty()) return;
-  arena_.clear();
-  ComingEnd* const first = arena_.take<ComingEnd>(2 * trips.size());
-  ComingEnd* last = first;
-  for (const ComingTrip& trip : trips) {
-    const RegionLabels* const labels = costs.labels[costs.map().region_of(trip.target)].get();
-    if (labels == nullptr || labels->blocks().leaf_parts == nullptr || !labels->blocks().segments.contains(trip.source))
-      continue;
-    *last++ = {labels, trip.source, false};
-    *last++ = {labels, trip.target, true};
-  }
-  const std::span ends{first, last};
-  for (const ComingEnd& end : ends) end.labels->blocks().prefetch_leaf_of(end.segment);
-  for (ComingEnd& end : ends) {
-    const Blocks& blocks = end.labels->blocks();
-    end.leaf = blocks.leaf_number(end.segment);
-    prefetch(&blocks.leaves[end.leaf]);
-    prefetch(&blocks.leaf_parts[end.leaf]);
-  }
-  for (const auto& [labels, segment, is_target, leaf] : ends) {
-    const Blocks& blocks = labels->blocks();
-    prefetch(labels->lengths(blocks.leaf_parts[leaf]).links);
-    prefetch(labels->words() + blocks.segments.index_of(segment));
-    prefetch(is_target ? static_cast<const void*>(blocks.cells + blocks.leaf_parts[leaf].cell)
-                       : row_of(*labels, blocks.leaves[leaf], segment));
-  }
-  for (const auto& [labels, segment, is_target, leaf] : ends) {
-    const Blocks& blocks = labels->blocks();
-    if (is_target) prefetch_start({blocks.cells + blocks.leaf_parts[leaf].cell, labels->words()}, kEntries, {segment});
-  }
-}
-
 bool NearSearch::run_to_targets(const Costs& costs, std::span<const End> sources, std::optional<Coordinate> place,
-                                std::span<uint32_t> times, std::span<uint64_t> lengths_cm) {
+                                std::span<uint32_t> times, std::span<uint64_t> lengths_cm,
+                                std::vector<RegionId>& regions) {
   if (costs.labels.empty() || targets_.empty()) return false;
   const auto is_far = [&](const End& end) { return place && end.place && distance_m(*place, *end.place) > kNearTripM; };
   if (sources.size() < kTellingSources && std::ranges::any_of(sources, is_far)) return false;
+  std::ranges::sort(targets_, {}, &map::Position::segment);
   const RegionLabels* const labels = costs.labels[costs.map().region_of(targets_.front().segment)].get();
   if (labels == nullptr || labels->blocks().leaf_parts == nullptr) return false;
-  std::ranges::sort(targets_, {}, &map::Position::segment);
-  const IdRange<SegmentId> region = labels->blocks().segments;
-  if (!region.contains(targets_.front().segment) || !region.contains(targets_.back().segment)) return false;
   arena_.clear();
-  return kernels::run_near_fan(costs.map(), *labels, room_, arena_, sources, targets_, times, lengths_cm);
+  return kernels::run_near_fan(costs, *labels, room_, arena_, sources, targets_, times, lengths_cm, regions);
 }
 
 }  // namespace kestrel::overlay

@@ -15,20 +15,20 @@ class NearSearch {
  public:
   NearSearch(GateRoom& room, Arena& arena) : room_(room), arena_(arena) {}
 
-  // False, and writes nothing, if the ends seem far apart or are not all in one region that has lengths. Otherwise a
-  // time that it cannot tell is kNoPath, and such a length PathTree::kUntold.
+  // False, and writes nothing, if the ends seem far apart or are not all in regions that have lengths. Otherwise a time
+  // that it cannot tell is kNoPath, and such a length PathTree::kUntold. The regions of the paths that it has measured
+  // are then among `regions` and the ends' own.
   bool run(const Costs& costs, std::span<const End> sources, const End& target, std::span<uint32_t> times,
-           std::span<uint64_t> lengths_cm);
+           std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions);
 
-  // Search::best_stop gives the contract of this method.
-  std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
-  // And Search::expect_stops that of this one.
-  void expect(const Costs& costs, std::span<const ComingTrip> trips);
+  // As Search::best_stop, but it may not answer, as for stops that are far. It adds regions as run() does.
+  std::optional<ChosenStop> best_stop(const Costs& costs, const End& source, std::span<const TimedEnd> stops,
+                                      std::vector<RegionId>& regions);
 
  private:
   // Returns false as run() does.
   bool run_to_targets(const Costs& costs, std::span<const End> sources, std::optional<Coordinate> place,
-                      std::span<uint32_t> times, std::span<uint64_t> lengths_cm);
+                      std::span<uint32_t> times, std::span<uint64_t> lengths_cm, std::vector<RegionId>& regions);
 
   GateRoom& room_;
   Arena& arena_;

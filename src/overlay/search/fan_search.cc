@@ -21,13 +21,34 @@ void FanSearch::run(const Costs& costs, const End& one, Boundary by, std::span<c
   many_ = many;
   limit_ = limit;
   leaves_.clear();
-  Step* const climb = last_step(costs, root_of(*costs.top), one, by, arena_);
-  root_ = {.cell = root_of(*costs.top), .step = climb, .times = arena_.take<uint32_t>(0)};
-  if (climb == nullptr) return;
-  plan_climbs(costs, {&climb, 1}, kPrefetchSegments, arena_);
+  Step* const last = last_step(costs, root_of(*costs.top), one, by, arena_);
+  root_ = {.cell = root_of(*costs.top), .step = last, .times = arena_.take<uint32_t>(0)};
+  if (last == nullptr) return;
+  plan_climbs(costs, {&last, 1}, kPrefetchSegments, arena_);
   root_.feet = list_feet(costs);
-  climb->run(arena_, limit);
+  if (one.label != nullptr || root_.feet.empty() || std::ranges::any_of(root_.feet, &Foot::is_label)) {
+    last->run(arena_, limit);
+  } else if (const Step* const enough = climb(*last)) {
+    root_.cell = enough->cell;
+    root_.step = enough;
+    root_.times = take_times(enough->cell->boundary[by_], arena_);
+  }
   descend(costs, limit, times);
+}
+
+// Takes a step whose cell holds all the ends. Returns the first at which the climb may end, or null if it must go on.
+const Step* FanSearch::climb(Step& step) {
+  const Side side = step.children[kLeft] != nullptr ? kLeft : kRight;
+  const auto is_there = [&](const Foot& foot) { return step.cell->side_of(foot.position.segment) == side; };
+  if (step.cell->kind == Cell::kInner && step.children[opposite(side)] == nullptr && is_there(root_.feet.front()) &&
+      is_there(root_.feet.back())) {
+    if (const Step* const enough = climb(*step.children[side])) return enough;
+    step.gather(arena_);
+    step.extend(limit_);
+  } else {
+    step.run(arena_, limit_);
+  }
+  return kernels::least(step.boundary, step.cell->boundary[step.by]) > limit_ ? &step : nullptr;
 }
 
 void FanSearch::descend_within(const Step& target, std::span<Foot> feet) {
@@ -247,6 +268,7 @@ void FanSearch::reach_targets(const Visit& leaf, std::span<uint32_t> times) {
 }
 
 void FanSearch::add_regions_within(uint32_t time, std::vector<RegionId>& regions) {
+  if (root_.cell->region.valid()) return add_region(regions, root_.cell->region);
   add_regions_within(root_, time, regions);
 }
 

@@ -1,6 +1,6 @@
-// Many sources to one target, or one source to many targets. The one end climbs to the root. Then one descent into the
-// cells that hold the many turns the times on each cell's boundary, now over the whole map, into those on its
-// children's.
+// Many sources to one target, or one source to many targets. The one end climbs to the first cell that holds the many
+// and that no path within the limit leaves. Then one descent into the cells that hold the many turns the times on each
+// cell's boundary, now over the whole map, into those on its children's.
 #pragma once
 
 #include <vector>
@@ -61,6 +61,7 @@ class FanSearch {
 
  private:
   std::span<Foot> list_feet(const Costs& costs);
+  const Step* climb(Step& step);
   void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);

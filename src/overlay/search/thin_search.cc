@@ -50,6 +50,33 @@ void ThinSearch::measure_each(const Costs& costs, std::span<const End> sources, 
   add_regions(matrix.regions, column_.regions);
 }
 
+std::span<const uint32_t> ThinSearch::time_stops(const Costs& costs, const End& source,
+                                                 std::span<const TimedEnd> stops) {
+  untold_.clear();
+  for (const TimedEnd& stop : stops) untold_.push_back(stop.head_start_ms < kNoPath ? stop.end : End{});
+  times_.assign(stops.size(), kNoPath);
+  const uint32_t guess = to_stops_.guess(source, untold_);
+  arena_.clear();
+  fan_.run(costs, source, kExits, untold_, guess, times_);
+  if (guess == kNoLimit) return times_;
+
+  // No stop can win that takes longer than the best whole way so far, less the least head start.
+  const uint32_t least_ms = std::ranges::min(stops, {}, &TimedEnd::head_start_ms).head_start_ms;
+  uint32_t limit = kNoLimit;
+  for (size_t stop = 0; stop < stops.size(); ++stop)
+    limit = sooner(limit, times_[stop] + (stops[stop].head_start_ms - least_ms));
+  to_stops_.learn(limit > guess);
+  if (limit <= guess) return times_;
+  arena_.clear();
+  fan_.run(costs, source, kExits, untold_, limit, times_);
+  return times_;
+}
+
+bool ThinSearch::add_regions_within(uint32_t time, std::vector<RegionId>& regions) {
+  if (time <= kNearMs) fan_.add_regions_within(time, regions);
+  return time <= kNearMs;
+}
+
 std::span<const End> ThinSearch::without_times(std::span<const End> ends, std::span<const uint32_t> times) {
   untold_.clear();
   for (size_t i = 0; i < ends.size(); ++i) {
@@ -62,7 +89,7 @@ std::span<const End> ThinSearch::without_times(std::span<const End> ends, std::s
 
 void ThinSearch::measure_by_labels(const Costs& costs, std::span<const End> sources, const End& target,
                                    Matrix& matrix) {
-  if (!near_.run(costs, sources, target, matrix.times_ms, matrix.lengths_cm))
+  if (!near_.run(costs, sources, target, matrix.times_ms, matrix.lengths_cm, matrix.regions))
     return lengths_by_labels_.run(costs, sources, target, matrix);
   const std::span<const End> far = without_times(sources, matrix.times_ms);
   if (far.empty()) return;

@@ -25,6 +25,11 @@ class ThinSearch {
   bool time_by_labels(const Costs& costs, const End& source, const End& target, uint32_t& time) {
     return by_labels_.run(costs, {&source, 1}, target, {&time, 1}) && time != kNoPath;
   }
+  // Returns the times to the stops, by one fan. They are exact for those that may be Search::best_stop, and for the
+  // others no less than is true.
+  std::span<const uint32_t> time_stops(const Costs& costs, const End& source, std::span<const TimedEnd> stops);
+  // After that, for the time of the best stop. False if it is too long for this to tell much.
+  bool add_regions_within(uint32_t time, std::vector<RegionId>& regions);
   NearSearch& near() { return near_; }
 
  private:
@@ -62,6 +67,8 @@ class ThinSearch {
   FanLengths lengths_by_labels_{by_labels_};
   NearSearch near_{*by_labels_.gate_room, arena_};
   Horizon horizon_;
+  // Only the best stop has to be reached, and that seldom takes a detour.
+  Horizon to_stops_{500};
   std::vector<uint32_t> times_;
   std::vector<End> beyond_;
   std::vector<End> untold_;

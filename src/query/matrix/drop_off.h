@@ -12,10 +12,8 @@ struct DropOff {
   bool is_plain(const overlay::Costs& costs) const;
   // Whether the driver lies in one region, and that and the stops' regions are held.
   bool is_held(const overlay::Costs& costs) const;
-  overlay::ComingTrip coming_trip() const { return {driver.slots[0].segment, stops.front().pass->departure.segment}; }
 
-  // As Search::best_stop, for a plain and held one at any distance. Nothing if no stop leads to the target. It appends
-  // the regions that the way rests on.
+  // As Search::best_stop, for one that is plain and held.
   std::optional<overlay::ChosenStop> find_best(const overlay::Costs& costs, overlay::Search& search,
                                                std::span<const uint32_t> onwards_ms, bool measures,
                                                std::vector<RegionId>& regions) const;

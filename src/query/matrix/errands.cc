@@ -87,18 +87,10 @@ void Errands::plan_legs(const overlay::Costs& costs, bool measures) {
 void Errands::solve_drop_offs(const overlay::Costs& costs, overlay::Search& search,
                               std::span<const uint32_t> times_ms) {
   regions_.clear();
-  for (size_t first = 0; first < errands_.size(); first += kUsualErrands) {
-    const std::span some = std::span{errands_}.subspan(first, std::min(kUsualErrands, errands_.size() - first));
-    ShortList<overlay::ComingTrip, kUsualErrands> coming;
-    for (const Errand& errand : some) {
-      if (errand.is_drop_off) coming.push_back(errand.drop_off().coming_trip());
-    }
-    search.expect_stops(costs, span_of(coming));
-    for (Errand& errand : some) {
-      if (!errand.is_drop_off) continue;
-      errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
-      if (!errand.best) add_legs(costs, errand);
-    }
+  for (Errand& errand : errands_) {
+    if (!errand.is_drop_off) continue;
+    errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
+    if (!errand.best) add_legs(costs, errand);
   }
 }
 
