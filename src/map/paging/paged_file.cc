@@ -28,6 +28,11 @@ void* map_unreadable(void* address, size_t size) {
   return mapped;
 }
 
+// Each post has a worker look through all the pages, so none is added to one that is still to be taken.
+void nudge(sem_t& news) {
+  if (int posts = 0; sem_getvalue(&news, &posts) != 0 || posts <= 0) sem_post(&news);
+}
+
 std::shared_ptr<char> reserve(size_t size) {
   size_t room = size + kRunBytes;
   void* start = map_unreadable(nullptr, room);
@@ -138,12 +143,12 @@ void PagedFile::work(const std::stop_token& stop, Lane& lane) {
     if (run.first == run.end && !is_urgent) run = take_run(lane, &Page::is_offered);
     if (run.first == run.end) {
       if (!is_urgent) check_writes();
-      if (is_urgent) sem_post(&background_.news);
+      if (is_urgent) nudge(background_.news);
       sem_wait(&lane.news);
       continue;
     }
     if (is_urgent && !pages_[run.first].is_held && !pages_[run.first].was_touched) offer_stored_pages();
-    sem_post(&lane.news);  // There may be more, for another worker.
+    nudge(lane.news);  // There may be more, for another worker.
     const Result<> loaded = load(run, is_urgent, stop);
     for (uint32_t page = run.first; page < run.end; ++page) {
       pages_[page].is_offered = false;
