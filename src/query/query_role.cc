@@ -4,6 +4,7 @@
 
 #include "base/memory.h"
 #include "base/priority.h"
+#include "cluster/share.h"
 #include "query/metrics/metric_view.h"
 #include "query/regions/region_work.h"
 
@@ -107,7 +108,10 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   stager_.wake();
   directory.on_change(
       [this, &directory](const cluster::ViewPtr&) { follow(*directory.view(), directory.self().name()); });
-  follow(*directory.view(), directory.self().name());
+  // The leader will give those back, so the node can begin on them while it waits for a view.
+  if (const Result<map::Map> map = maps.find(directory.last_share().map()))
+    stager_.hold({{map->id(), cluster::regions_in(directory.last_share(), map->regions().size())}});
+  if (const cluster::ViewPtr view = directory.view(); !view->empty()) follow(*view, directory.self().name());
   directory.add_reporter([this, &directory](cluster::pb::Report& into) { report(*directory.view(), into); });
 }
 
