@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/prefetch.h"
 
 // The memory is divided into *slabs*, each with blocks of one size, and a slab into *rows* of up to 64 blocks. A block
 // that is not in use has exactly one bit: in its row, or in the hand of one thread. A row is on its size's stack just
@@ -144,8 +143,6 @@ bool add_slab(size_t size_class) {
 void* take_from(Hand& hand) {
   std::byte* const block = hand.start + size_t{hand.block_bytes} * std::countr_zero(hand.free);
   hand.free &= hand.free - 1;
-  // The next may have been freed long ago.
-  prefetch(hand.start + size_t{hand.block_bytes} * std::countr_zero(hand.free | uint64_t{1} << (kBlocksInRow - 1)));
   return block;
 }
 
