@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "net/plain_text.h"
+
 namespace kestrel::net {
 namespace {
 
@@ -107,6 +109,7 @@ Result<size_t> weigh_json(std::string_view body) {
       ++at;
     } else if (body[at] == '"') {
       in_string = !in_string;
+      if (in_string) at += plain_letters_in(body.substr(at + 1));
     } else if (!in_string) {
       objects += body[at] == '{' ? 1 : 0;
       values += body[at] == ',' || body[at] == '[' ? 1 : 0;

@@ -1,7 +1,6 @@
 #include <fmt/compile.h>
 #include <simdjson.h>
 
-#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -9,6 +8,7 @@
 #include "net/base64.h"
 #include "net/json.h"
 #include "net/message_shape.h"
+#include "net/plain_text.h"
 
 namespace kestrel::net {
 namespace {
@@ -76,8 +76,11 @@ void append_value(std::string& out, const Value& value) {
       return known != nullptr ? append_json_string(out, known->name()) : append_number(out, number);
     }
     case FieldDescriptor::CPPTYPE_STRING: {
-      const std::string text = value.get(&Reflection::GetString, &Reflection::GetRepeatedString);
-      return append_json_string(out, field.type() == FieldDescriptor::TYPE_BYTES ? to_base64(text) : text);
+      std::string scratch;
+      const std::string& text = index < 0 ? reflection.GetStringReference(message, &field, &scratch)
+                                          : reflection.GetRepeatedStringReference(message, &field, index, &scratch);
+      if (field.type() == FieldDescriptor::TYPE_BYTES) return append_json_string(out, to_base64(text));
+      return append_json_string(out, text);
     }
     case FieldDescriptor::CPPTYPE_MESSAGE:
       return append_message(
@@ -146,8 +149,7 @@ std::string to_json(const Message& message) {
 }
 
 void append_json_string(std::string& out, std::string_view text) {
-  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
-  const size_t plain = std::ranges::find_if_not(text, is_plain) - text.begin();
+  const size_t plain = plain_letters_in(text);
   out += '"';
   out += text.substr(0, plain);
   text.remove_prefix(plain);

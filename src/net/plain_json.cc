@@ -7,6 +7,8 @@
 #include <charconv>
 #include <utility>
 
+#include "net/plain_text.h"
+
 namespace kestrel::net {
 namespace {
 
@@ -14,9 +16,6 @@ using google::protobuf::FieldDescriptor;
 using WireFormat = google::protobuf::internal::WireFormatLite;
 using Field = MessageShape::Field;
 
-// Text is read a word at a time.
-static_assert(std::endian::native == std::endian::little);
-constexpr uint64_t kEachByte = UINT64_MAX / UINT8_MAX;
 // Any number with so many digits fits in 64 bits.
 constexpr ptrdiff_t kMostDigits = 19;
 constexpr auto kPowersOfTen = [] {
@@ -145,16 +144,6 @@ class PlainReader {
     if (count == 0 || count > kMostDigits || (starts_with_zero && count > 1) || digits > most) return nullptr;
     add<uint64_t, WireFormat::WriteUInt64NoTagToArray>(tag, digits);
     return !is_quoted ? at : *at == '"' ? at + 1 : nullptr;
-  }
-
-  // How many of the next eight bytes are printable ASCII, before any quote or backslash.
-  static int plain_letters_at(const char* at) {
-    uint64_t word = 0;
-    std::memcpy(&word, at, sizeof word);
-    // A byte borrows from the next only if it ends the text itself.
-    const uint64_t ends = word | (word + kEachByte) | (word - ' ' * kEachByte) |
-                          ((word ^ '"' * kEachByte) - kEachByte) | ((word ^ '\\' * kEachByte) - kEachByte);
-    return std::countr_zero(ends & 0x80 * kEachByte) / 8;
   }
 
   const char* text(const char* at, uint32_t tag) {

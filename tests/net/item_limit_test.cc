@@ -1,5 +1,6 @@
 #include "net/item_limit.h"
 
+#include "base/random.h"
 #include "net/echo_server.h"
 #include "net/json.h"
 #include "net/unknown_fields.h"
@@ -61,6 +62,19 @@ TEST(ItemLimit, WeighsNumbersInListsAndLetsABatchOfLongRoutesPass) {
   EXPECT_GT(weigh_proto(batch.SerializeAsString(), *batch.GetDescriptor()).value(), 3'000'000 * sizeof(uint32_t));
   EXPECT_GT(weigh_json(to_json(batch)).value(), 3'000'000 * sizeof(uint32_t));
   EXPECT_THAT(weigh_json("[" + repeat("0,", kMostJsonValues)), FailsWith(Code::kInvalidArgument, "values"));
+}
+
+TEST(ItemLimit, WeighsJsonTheSameWhateverItsStringsHold) {
+  const std::vector<std::string_view> pieces = {"abcdefg", "{", "[", ",", R"(\")", R"(\\)", "é", "\x7f"};
+  Random random{1};
+  std::string with_words = "[", with_padding = "[";
+  while (with_words.size() < 1'000'000) {
+    std::string word;
+    while (random.chance(0.9)) word += pieces[random.below(pieces.size())];
+    with_words += R"({"hint":")" + word + "\"},";
+    with_padding += R"({"hint":"")" + std::string(word.size(), ' ') + "},";
+  }
+  EXPECT_EQ(weigh_json(with_words + '"').value(), weigh_json(with_padding).value());
 }
 
 TEST(UnknownFields, TheCheckOfTheBytesAgreesWithThatOfTheMessage) {
