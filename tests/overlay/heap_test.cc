@@ -40,6 +40,18 @@ TEST(Heap, GivesBackOnlyPagesThatHaveLongBeenIdle) {
   EXPECT_EQ(std::count(kept.get(), kept.get() + 3 * kMiB, std::byte{1}), 3 * kMiB);
 }
 
+TEST(Heap, KeepsThePagesOfItsNextSnapshotWhileAnotherRegionHasItsTurn) {
+  Heap heap{16 * kMiB};
+  Heap::Piece last = heap.take(6 * kMiB), next = heap.take(6 * kMiB);
+  std::fill_n(last.get(), 6 * kMiB, std::byte{1});
+  Heap::release_all_idle_pages();
+  last = nullptr;
+  Heap::release_all_idle_pages();
+  EXPECT_EQ(heap.first()[3 * kMiB], std::byte{1});
+  for (int snapshot = 0; snapshot < 3; ++snapshot) Heap::release_all_idle_pages();
+  EXPECT_EQ(heap.first()[3 * kMiB], std::byte{0});
+}
+
 TEST(Heap, CountsWhatIsTakenAndIdleAndGivesThatBackOnDemand) {
   const Heap::Use before = Heap::use_by(Heap::Kind::kLabels);
   Heap heap{16 * kMiB, Heap::Kind::kLabels};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <new>
+#include <utility>
 
 #include "base/priority.h"
 #include "overlay/cells/pages.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t kHugePage = size_t{2} << 20;
 constexpr uint8_t kIdleSnapshots = 12;
+// A round has up to two extra snapshots, and one may be staged again for other regions.
+constexpr uint32_t kStillAfter = 4;
 
 constexpr size_t round_up(size_t bytes, size_t unit) { return (bytes + unit - 1) / unit * unit; }
 
@@ -76,7 +79,15 @@ Heap::Use Heap::use_by(Kind kind) {
 
 void Heap::release_all_idle_pages() {
   const std::scoped_lock lock{all_heaps().mutex};
-  for (Heap* const heap : all_heaps().heaps) heap->age_idle_pages(kIdleSnapshots);
+  for (Heap* const heap : all_heaps().heaps) {
+    if (!heap->awaits_snapshot()) heap->age_idle_pages(kIdleSnapshots);
+  }
+}
+
+bool Heap::awaits_snapshot() {
+  const std::scoped_lock lock{mutex_};
+  const uint32_t before = std::exchange(untouched_for_, std::min(untouched_for_ + 1, kStillAfter));
+  return before > 0 && before < kStillAfter;
 }
 
 size_t Heap::room_for(size_t bytes) { return round_up(bytes, kCacheLine) + kCacheLine; }
@@ -93,6 +104,7 @@ Heap::Piece Heap::take(size_t bytes) {
   if (size > bytes) add_hole(offset + bytes, size - bytes);
   for (size_t page = offset / kHugePage; page * kHugePage < offset + bytes; ++page) idle_snapshots_[page] = 0;
   taken_bytes_ += bytes;
+  untouched_for_ = 0;
   end_ = std::max(end_, offset + bytes);
   return {first_ + offset, {this, bytes}};
 }

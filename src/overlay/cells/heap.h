@@ -43,6 +43,8 @@ class Heap {
 
   // These two are for all the heaps of the process.
   static Use use_by(Kind kind);
+  // Call it just after a snapshot has been made. A heap that this did not touch keeps its pages for a few more calls, as
+  // its own next snapshot needs them. Late regions come in a snapshot of their own, so regions may take turns.
   static void release_all_idle_pages();
 
   // How much of a heap a piece of this size takes.
@@ -60,6 +62,7 @@ class Heap {
 
  private:
   void give_back(size_t offset, size_t bytes);
+  bool awaits_snapshot();
   void age_idle_pages(uint8_t snapshots);
   void add_hole(size_t offset, size_t bytes);
   void remove_hole(size_t offset, size_t bytes);
@@ -77,6 +80,8 @@ class Heap {
   size_t taken_bytes_ = 0;
   // Nothing beyond this has been handed out.
   size_t end_ = 0;
+  // How often release_all_idle_pages() has been called since a piece was last taken.
+  uint32_t untouched_for_ = 0;
   // This has one count for each huge page.
   std::vector<uint8_t> idle_snapshots_;
 };
