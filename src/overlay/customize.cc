@@ -15,7 +15,9 @@ using kernels::Scratch;
 constexpr uint32_t kUpdateTaskSegments = 8192;
 
 struct WeightSource {
-  map::Weight weight(SegmentId /*id*/, size_t index) const { return weights[index]; }
+  void weigh(uint32_t* out, SegmentId /*first*/, Run run) const {
+    std::ranges::transform(weights.subspan(run.first, run.size), out, &map::Weight::bits);
+  }
   uint64_t hash(Run run) const { return hash_of(weights.subspan(run.first, run.size)); }
 
   std::span<const map::Weight> weights;

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "overlay/cells/cell_table.h"
+#include "overlay/cells/weighing.h"
 
 namespace kestrel::overlay {
 
@@ -23,8 +24,9 @@ uint64_t hash_of(std::span<const T> values) {
 inline uint64_t hash_of(uint64_t first, uint64_t second) { return hash_of<uint64_t>(std::array{first, second}); }
 
 struct SpeedSource {
-  map::Weight weight(SegmentId id, size_t index) const {
-    return map.weight(id, speeds[index]).with(waits.empty() ? map::Wait{} : waits[index]);
+  void weigh(uint32_t* out, SegmentId first, Run run) const {
+    kernels::weigh(out, {&map.segment(first), run.size}, &speeds[run.first],
+                   waits.empty() ? nullptr : &waits[run.first]);
   }
   uint64_t hash(Run run) const {
     return hash_of(hash_of(speeds.subspan(run.first, run.size)),
@@ -42,10 +44,7 @@ template <typename Source>
 class Customizer {
  public:
   Customizer(uint32_t* words, SegmentId first, const map::Barriers* barriers, Source source)
-      : words_(words),
-        first_(first),
-        source_(source),
-        kept_bits_(barriers != nullptr ? ~map::Weight::kClosedBit : ~0U) {}
+      : words_(words), first_(first), source_(source), has_barriers_(barriers != nullptr) {}
 
   uint64_t hash(const Cell& cell) const {
     return source_.hash({cell.segments.first.value - first_.value, cell.segments.size()});
@@ -92,8 +91,9 @@ class Customizer {
     prefetch(cell.forks + cell.fork_count, cell.fork_count * sizeof(Fork));  // About the next leaf's.
     // The kernel reads past the weights, where another thread may be writing the next leaf's.
     auto* const weights = arena.take<uint32_t>(cell.segments.size());
-    for (uint32_t i = 0, end = cell.segments.size(); i < end; ++i) {
-      weights[i] = source_.weight(cell.segments[i], cell.first_weight + i).bits & kept_bits_;
+    if (!cell.segments.empty()) source_.weigh(weights, cell.segments.first, {cell.first_weight, cell.segments.size()});
+    if (has_barriers_) {
+      for (uint32_t& weight : std::span{weights, cell.segments.size()}) weight &= ~map::Weight::kClosedBit;
     }
     const bool is_unchanged = words_to_earlier_ && std::equal(weights, weights + cell.segments.size(), leaf.weights());
     const kernels::Costs earlier{leaf.matrices() + words_to_earlier_.value_or(0), cell.boundary[kExits]};
@@ -112,7 +112,7 @@ class Customizer {
   uint32_t* words_;
   SegmentId first_;
   Source source_;
-  uint32_t kept_bits_;
+  bool has_barriers_;
   std::optional<ptrdiff_t> words_to_earlier_;
 };
 

@@ -43,8 +43,8 @@ class Heap {
 
   // These two are for all the heaps of the process.
   static Use use_by(Kind kind);
-  // Call it just after a snapshot has been made. A heap that this did not touch keeps its pages for a few more calls, as
-  // its own next snapshot needs them. Late regions come in a snapshot of their own, so regions may take turns.
+  // Call it just after a snapshot has been made. A heap that this did not touch keeps its pages for a few more calls,
+  // as its own next snapshot needs them. Late regions come in a snapshot of their own, so regions may take turns.
   static void release_all_idle_pages();
 
   // How much of a heap a piece of this size takes.
