@@ -319,7 +319,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   shelf_.put(std::make_shared<const Staged>(next));
   on_progress_();
   if (last == nullptr) wake();
-  add_first_labels(next);
+  add_lacking_labels(next, last);
   // Building layouts leaves about 10 bytes a segment of scratch memory behind.
   if (last == nullptr || last->regions() != regions) release_free_memory();
   give_back_idle_memory();
@@ -347,8 +347,9 @@ void Stager::give_back_idle_memory() {
   memory_ = account;
 }
 
-// Calls take twice the CPU until they have labels, so these are made on every thread and used at once.
-void Stager::add_first_labels(Staged& staged) {
+// Calls take twice the CPU until they have labels, so these are made on every thread and used at once. Those that were
+// only put off share their unchanged blocks with the last snapshot's, as any others do.
+void Stager::add_lacking_labels(Staged& staged, const Staged* last) {
   const auto has_newer = [&] {
     const std::scoped_lock lock{mutex_};
     return wanted_[0] > staged.id();
@@ -358,7 +359,9 @@ void Stager::add_first_labels(Staged& staged) {
   YieldingArena all{threads_};
   for (const RegionId region : bare) {
     if (has_newer() || labels_.must_make_way()) return;
-    all.execute([&] { labels_.label_region(staged.costs, region); });
+    const bool had_any = last != nullptr && !last->costs.labels.empty();
+    const overlay::RegionLabels* const previous = had_any ? last->costs.labels[region].get() : nullptr;
+    all.execute([&] { labels_.label_region(staged.costs, region, previous); });
     shelf_.put(std::make_shared<const Staged>(staged));
   }
 }

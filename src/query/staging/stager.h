@@ -52,7 +52,7 @@ class Stager {
   MemoryAccount measure();
   void make_room_for(uint64_t held_segments);
   void give_back_idle_memory();
-  void add_first_labels(Staged& staged);
+  void add_lacking_labels(Staged& staged, const Staged* last);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
   // Besides returning the region's costs, this sets its speeds in `next`.
