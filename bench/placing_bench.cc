@@ -16,7 +16,15 @@ struct Options {
   size_t pickups = 1000;
   double error_m = 8;
   bool is_blind = false;
+  size_t other_mib = 0;
 };
+
+// A node does other work between two calls, which empties its caches.
+void do_other_work(const Options& options) {
+  constexpr size_t kLineBytes = 64;
+  static std::vector<char> memory(options.other_mib << 20);
+  for (size_t at = 0; at < memory.size(); at += kLineBytes) ++memory[at];
+}
 
 // Adds up the time of some steps, and a digest of where they put their points.
 class Tally {
@@ -57,6 +65,7 @@ class Tally {
       const auto some = std::span{drivers}.subspan(first, std::min(kCallFixes, drivers.size() - first));
       const std::string body = fleet.place_call(some, fix).SerializeAsString();
       bytes += body.size();
+      do_other_work(options);
       v1::PlaceResponse reply;
       KESTREL_CHECK(reply.ParseFromString(tally.time([&] {
         v1::PlaceRequest call;
@@ -73,12 +82,14 @@ class Tally {
 }
 
 [[gnu::noinline]] void time_calls(std::string_view name, const overlay::Costs& costs, const FollowedFleet& fleet,
-                                  FollowedFleet::Sends sends, size_t pickups) {
+                                  FollowedFleet::Sends sends, const Options& options) {
+  const size_t pickups = options.pickups;
   Tally parsing, placing;
   size_t bytes = 0;
   for (size_t pickup = 0; pickup < pickups; ++pickup) {
     const std::string body = fleet.matching_call(pickup, sends).SerializeAsString();
     bytes += body.size();
+    do_other_work(options);
     v1::MatrixRequest call;
     KESTREL_CHECK(parsing.time([&] { return call.ParseFromString(body); }));
     const query::Snapped snapped = placing.time([&] { return query::Placer{costs, map::kSnapRule}.snap_all(call); });
@@ -99,7 +110,7 @@ int run(const Options& options) {
   FollowedFleet fleet{costs, places, options.pickups, options.error_m, gives, options.seed};
   time_place(costs, fleet, options);
   for (const auto& [name, sends] : {std::pair{"hints", kHints}, {"trails", kTrails}, {"plain", kPoints}})
-    time_calls(name, costs, fleet, sends, options.pickups);
+    time_calls(name, costs, fleet, sends, options);
   return cli::kExitOk;
 }
 
@@ -109,6 +120,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "Picks the drivers and their GPS errors");
   app.add_option("--pickups", options.pickups, "Each has 50 drivers of its own")->check(CLI::PositiveNumber);
   app.add_option("--error", options.error_m, "Metres of GPS error, on each axis");
+  app.add_option("--other-mib", options.other_mib, "Memory that is written before each call, to empty the caches");
   app.add_flag("--blind", options.is_blind, "Fixes have only a time and a place");
 }
 

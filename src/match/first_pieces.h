@@ -24,11 +24,13 @@ class FirstPieces {
     slots_[slot_of(junction)] = {junction, first};
   }
   void clear() {
-    std::ranges::fill(slots_, Slot{});
+    slots_.assign(kFewestSlots, Slot{});
     count_ = 0;
   }
 
  private:
+  static constexpr size_t kFewestSlots = 64;
+
   struct Slot {
     JunctionId junction;
     PieceId first;
@@ -41,7 +43,7 @@ class FirstPieces {
   }
 
   // A power of two, of which at most a quarter are taken.
-  std::vector<Slot> slots_ = std::vector<Slot>(64);
+  std::vector<Slot> slots_ = std::vector<Slot>(kFewestSlots);
   size_t count_ = 0;
 };
 

@@ -233,6 +233,8 @@ std::optional<float> step(const map::Map& map, TrailMemory& memory, Fix fix, con
   if (!is_near || memory.unix_ms() == 0) memory.start_anew();
 
   auto& [graph, follower, copies] = trail_workspace(map);
+  // The drivers of a Place seldom share a road, and so each uses the same few cache lines.
+  graph.clear();
   if (elapsed_ms != 0) fix = memory.tidied(fix);
   Trace trace = memory.resume(graph, follower, copies);
   const bool has_past = !trace.hypotheses().empty();

@@ -135,15 +135,11 @@ struct FactoredBelief {
 // A copy comes soon after its original, so it is written as the difference, and none as 0.
 constexpr size_t kCopyDigits = 2;
 
-// Any original there can be cut into pieces.
-bool is_in_whole_region(const map::Map& map, SegmentId id) {
-  return map.pager() == nullptr || map.pager()->has_region_of(map, id);
-}
-
-// A map that is there in part may lack what joins a far road.
+// A map that is there in part may lack the segments that start where a far one does.
 bool can_be_cut(const map::Map& map, Coordinate fix, map::Position at) {
-  if (is_in_whole_region(map, at.segment)) return !map.segment(at.segment).has(map::Segment::kCopy);
-  return map::has_road_of(map, at.segment) && !map::is_copy(map, at.segment) &&
+  if (!map::has_road_of(map, at.segment) || map.segment(at.segment).has(map::Segment::kCopy)) return false;
+  return map.pager() == nullptr || map.pager()->has_all() ||
+         map.pager()->holds(map.leaving(map.segment(at.segment).tail)) ||
          is_within(fix, map::place_at(map, at), kFurthestPlaceM + 100);
 }
 
@@ -282,24 +278,15 @@ std::optional<Coordinate> TrailMemory::place_set_aside_in(std::string_view hint)
   return mark == std::string_view::npos ? std::nullopt : place_in(hint.substr(mark + 1));
 }
 
-// Each round reads what the one before has loaded. They reach the roads that leave the end of each place's segment. The
-// first three read only what comes with the segment's own road, and load all that tells whether it can be cut.
+// Each round reads what the one before has loaded. They reach the segments that leave the end of each place's own, but
+// not their roads, which most fixes do not get to.
 [[gnu::flatten]] void TrailMemory::load_ahead(const map::Map& map, std::span<const TrailMemory* const> memories) {
   boost::container::small_vector<SegmentId, 128> segments;
-  const auto list_segments = [&](const auto& belongs) {
-    segments.clear();
-    for (const TrailMemory* memory : memories) {
-      for (const Whereabouts& one : memory->places_) {
-        if (belongs(memory->place(), one.position)) segments.push_back(one.position.segment);
-      }
+  for (const TrailMemory* memory : memories) {
+    for (const Whereabouts& one : memory->places_) {
+      if (map::has_road_of(map, one.position.segment)) segments.push_back(one.position.segment);
     }
-  };
-  bool are_all_in_whole_regions = true;
-  list_segments([&](Coordinate, map::Position at) {
-    if (is_in_whole_region(map, at.segment)) return true;
-    are_all_in_whole_regions = false;
-    return map::has_road_of(map, at.segment);
-  });
+  }
   map::Loads loads;
   const auto round = [&](const auto& add) {
     for (const SegmentId id : segments) add(id, map.segment(id));
@@ -319,20 +306,14 @@ std::optional<Coordinate> TrailMemory::place_set_aside_in(std::string_view hint)
     loads.add(&map.arrays().first_out[segment.tail.value]);
     loads.add(&map.arrays().first_out[segment.head.value]);
     loads.add(&map.road(segment.road));
+    loads.add(&map.road(segment.road.next()).first_point);
     loads.add(map.turns(id).data());
   });
   round([&](SegmentId, const map::Segment& segment) {
     add_leaving(segment.tail);
     add_leaving(segment.head);
-    loads.add(map.points(segment.road).data());
-  });
-  if (!are_all_in_whole_regions)
-    list_segments([&](Coordinate fix, map::Position at) { return can_be_cut(map, fix, at); });
-  round([&](SegmentId, const map::Segment& segment) {
-    for (const SegmentId next : map.leaving(segment.head)) loads.add(&map.road(map.segment(next).road));
-  });
-  round([&](SegmentId, const map::Segment& segment) {
-    for (const SegmentId next : map.leaving(segment.head)) loads.add(map.points(map.segment(next).road).data());
+    loads.add(&map.points(segment.road).front());
+    loads.add(&map.points(segment.road).back());
   });
 }
 

@@ -34,17 +34,33 @@ void for_each_point(const CallPoints& call, const auto& visit) {
   kept.snap_each(map, searches, luck);
 }
 
-// Points of one profile that have a `previous_hint`. They are followed a few at a time, so that their cache misses
-// overlap.
+std::string hint_with_memory(const map::Map& map, const v1::Point& point, const map::Pin& pin, const map::Snap& snap,
+                             std::string_view memory) {
+  map::Pin asked = client::pin_of(point);
+  asked.rule = pin.rule;
+  std::string hint = map::hint_for(map, asked, pin, snap, hash_with_hint_key);
+  map::append_memory(map, memory, hint);
+  return hint;
+}
+
+// Points of one profile that have a `previous_hint`. They are placed a few at a time, so that their cache misses
+// overlap, and all is done for those while their roads are in the cache.
 class Followed {
  public:
   explicit Followed(const map::Map& map) : map_(map) {}
 
-  // False if its `previous_hint` is of no use. Otherwise `finish` completes the pin, and the memory unless that is
-  // null.
-  [[gnu::noinline]] bool add(const v1::Point& point, map::Pin& pin, std::string* memory) {
+  // What `finish` writes for a point. The hint may be null.
+  struct Output {
+    map::Pin& pin;
+    map::Snap& snap;
+    std::string* hint;
+    bool has_memory;
+  };
+
+  // False if its `previous_hint` is of no use.
+  [[gnu::noinline]] bool add(const v1::Point& point, Output output) {
     if (drivers_.size() == kMostDrivers) finish();
-    Driver& driver = drivers_.emplace_back(point, pin, memory);
+    Driver& driver = drivers_.emplace_back(point, output);
     if (client::recall(map_, point, driver.memory)) return true;
     drivers_.pop_back();
     return false;
@@ -53,12 +69,18 @@ class Followed {
   [[gnu::noinline]] void finish() {
     boost::container::static_vector<const match::TrailMemory*, kMostDrivers> near;
     for (const Driver& driver : drivers_) {
-      if (match::is_in_trail(driver.memory.place(), driver.pin.place)) near.push_back(&driver.memory);
+      if (match::is_in_trail(driver.memory.place(), driver.out.pin.place)) near.push_back(&driver.memory);
     }
     match::TrailMemory::load_ahead(map_, {near.data(), near.size()});
-    for (Driver& driver : drivers_) {
-      client::follow_memory(map_, driver.point, driver.memory, driver.pin);
-      if (driver.text != nullptr) *driver.text = driver.memory.text();
+    boost::container::static_vector<map::Snapping, kMostDrivers> searches;
+    for (auto& [point, out, memory] : drivers_) {
+      client::follow_memory(map_, point, memory, out.pin);
+      searches.push_back({&out.pin, &out.snap});
+    }
+    map::snap_each(map_, {searches.data(), searches.size()});
+    for (const auto& [point, out, memory] : drivers_) {
+      if (out.hint != nullptr)
+        *out.hint = hint_with_memory(map_, point, out.pin, out.snap, out.has_memory ? memory.text() : "");
     }
     drivers_.clear();
   }
@@ -69,11 +91,10 @@ class Followed {
   static constexpr size_t kMostDrivers = 16;
 
   struct Driver {
-    Driver(const v1::Point& of, map::Pin& its_pin, std::string* its_text) : point(of), pin(its_pin), text(its_text) {}
+    Driver(const v1::Point& of, Output its_output) : point(of), out(its_output) {}
 
     const v1::Point& point;
-    map::Pin& pin;
-    std::string* text;
+    Output out;
     match::TrailMemory memory;
   };
 
@@ -133,6 +154,12 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 
 [[gnu::flatten]] void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const {
   ShortList<map::Snapping, 128> searches;
+  struct Unhinted {
+    const v1::Point* point;
+    Snapped* call;
+    int index;
+  };
+  std::vector<Unhinted> unhinted;
   for (size_t call = 0; call < calls.size(); ++call) {
     const std::array<const Points*, 2>& lists = calls[call].lists;
     Snapped& out = snapped[call];
@@ -157,11 +184,13 @@ Snapped Placer::snap_all(const CallPoints& call) const {
                      map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role, wants_hints)};
                      std::string* const memory = index < remembered ? &out.hints[index] : nullptr;
                      const bool is_bare = point.hint().empty() && pin->trail == 0 && memory == nullptr;
-                     const bool is_followed = pin->trail != 0 && point.hint().empty() && client::is_sound(point) &&
-                                              followed.add(point, *pin, memory);
-                     if (is_followed) ++out.heeded;
-                     if (is_bare || is_followed || !complete(map, point, *pin, snaps[index], memory))
-                       *search++ = {pin, &snaps[index]};
+                     if (pin->trail != 0 && point.hint().empty() && client::is_sound(point) &&
+                         followed.add(point, {*pin, snaps[index], wants_hints ? &out.hints[index] : nullptr, memory != nullptr})) {
+                       ++out.heeded;
+                       return;
+                     }
+                     if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
+                     if (wants_hints) unhinted.push_back({&point, &out, index});
                    });
     if (!followed.empty()) followed.finish();
     searches.resize(search - searches.data(), boost::container::default_init);
@@ -169,17 +198,9 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     snap_or_recall(map, span_of(searches));
     searches.clear();
   }
-  for (size_t call = 0; call < calls.size(); ++call) {
-    Snapped& out = snapped[call];
-    if (out.hints.empty()) continue;
-    for_each_point(calls[call], [&](const v1::Point& point, int index, Role) {
-      const map::Map& map = costs_.map().of(out.profile);
-      map::Pin asked = client::pin_of(point);
-      asked.rule = &rule_;
-      std::string hint = map::hint_for(map, asked, out.pins[index], out.snaps[index], hash_with_hint_key);
-      map::append_memory(map, out.hints[index], hint);
-      out.hints[index] = std::move(hint);
-    });
+  for (const auto& [point, out, index] : unhinted) {
+    out->hints[index] = hint_with_memory(costs_.map().of(out->profile), *point, out->pins[index], out->snaps[index],
+                                         out->hints[index]);
   }
 }
 

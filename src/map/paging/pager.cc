@@ -139,6 +139,14 @@ bool Pager::ask(std::span<const SegmentId> segments) {
   return is_there;
 }
 
+bool Pager::holds(IdRange<SegmentId> segments) {
+  const uint32_t each = index_->patch_segments();
+  for (uint32_t patch = segments.first.value / each; patch * each < segments.last.value; ++patch) {
+    if (holding_of(patch) != Holding::kThere) return false;
+  }
+  return true;
+}
+
 bool Pager::is_copy(const Map& map, SegmentId id) const {
   const Segment& segment = map.segment(id);
   const size_t offset = reinterpret_cast<const char*>(&segment.flags) - file_.bytes().data();

@@ -37,6 +37,8 @@ class Pager {
   bool has_region_of(const Map& map, SegmentId id) const {
     return has_all_ || (map.segments().contains(id) && is_loaded_[map.region_of(id).value]);
   }
+  // Whether these segments of the map are held and there, each with its road and its turns.
+  bool holds(IdRange<SegmentId> segments);
   // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
   // Pages that are merely there do not count, or far calls would keep them in use for ever.
   bool has(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {

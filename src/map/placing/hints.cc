@@ -299,7 +299,8 @@ std::array<char, kChecksum> digits_of(uint64_t checksum) {
 }  // namespace
 
 bool has_road_of(const Map& map, SegmentId id) {
-  return map.pager() == nullptr || map.pager()->has_region_of(map, id) || map.pager()->ask(std::array{id});
+  Pager* const pager = map.pager();
+  return pager == nullptr || pager->has_all() || pager->ask(std::array{id}) || pager->has_region_of(map, id);
 }
 
 void append_memory(const Map& map, std::string_view memory, std::string& hint) {
