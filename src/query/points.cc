@@ -179,19 +179,19 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     map::Snapping* search = searches.data() + searches.size() - out.pins.size();
     Followed followed{map};
     const bool wants_hints = calls[call].wants_hints;
-    for_each_point(calls[call],
-                   [&, pins = out.pins.data(), snaps = out.snaps.data()](const v1::Point& point, int index, Role role) {
-                     map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role, wants_hints)};
-                     std::string* const memory = index < remembered ? &out.hints[index] : nullptr;
-                     const bool is_bare = point.hint().empty() && pin->trail == 0 && memory == nullptr;
-                     if (pin->trail != 0 && point.hint().empty() && client::is_sound(point) &&
-                         followed.add(point, {*pin, snaps[index], wants_hints ? &out.hints[index] : nullptr, memory != nullptr})) {
-                       ++out.heeded;
-                       return;
-                     }
-                     if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
-                     if (wants_hints) unhinted.push_back({&point, &out, index});
-                   });
+    for_each_point(calls[call], [&, pins = out.pins.data(), snaps = out.snaps.data()](const v1::Point& point, int index,
+                                                                                      Role role) {
+      map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role, wants_hints)};
+      std::string* const memory = index < remembered ? &out.hints[index] : nullptr;
+      const bool is_bare = point.hint().empty() && pin->trail == 0 && memory == nullptr;
+      if (pin->trail != 0 && point.hint().empty() && client::is_sound(point) &&
+          followed.add(point, {*pin, snaps[index], wants_hints ? &out.hints[index] : nullptr, memory != nullptr})) {
+        ++out.heeded;
+        return;
+      }
+      if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
+      if (wants_hints) unhinted.push_back({&point, &out, index});
+    });
     if (!followed.empty()) followed.finish();
     searches.resize(search - searches.data(), boost::container::default_init);
     if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
@@ -199,8 +199,8 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     searches.clear();
   }
   for (const auto& [point, out, index] : unhinted) {
-    out->hints[index] = hint_with_memory(costs_.map().of(out->profile), *point, out->pins[index], out->snaps[index],
-                                         out->hints[index]);
+    out->hints[index] =
+        hint_with_memory(costs_.map().of(out->profile), *point, out->pins[index], out->snaps[index], out->hints[index]);
   }
 }
 

@@ -31,6 +31,12 @@ class Attempt {
 
   // Gives `deliver` the answer, or returns false if that would mean waiting for roads, for costs or for another node.
   bool try_here(auto&& deliver) {
+    if constexpr (std::is_same_v<In, v1::PlaceRequest>) {
+      if (!RoadsNeeded::are_there(staged_->costs.map(), *request_)) return false;
+      std::optional<PlaceJob> job = PlaceJob::if_movable(staged_->costs, *request_, rule_of(*staged_));
+      if (job) deliver(reply_of(*job));
+      return job.has_value();
+    }
     if (job_ || under_metric_ || !is_placeable(*request_, *staged_)) return false;
     if constexpr (ChoosesCosts<In>) {
       if (!asks_for_live_costs(*request_)) {

@@ -36,7 +36,9 @@ class Division {
     const map::Map& map = staged.costs.map().of(profile_in(call));
     for (int index = 0; index < call.points_size(); ++index) {
       const v1::Point& point = call.points(index);
-      const RegionId far = RoadsNeeded::are_there(map, point) ? RegionId{} : lacking_region_at(point, map, staged);
+      const bool has_roads = RoadsNeeded::are_there(map, point);
+      const RegionId far = has_roads ? RegionId{} : lacking_region_at(point, map, staged);
+      has_near_roads_ &= has_roads || far.valid();
       Portion& portion = far.valid() ? portion_for(far) : near_;
       portion.request.mutable_points()->UnsafeArenaAddAllocated(const_cast<v1::Point*>(&point));
       portion.points.push_back(index);
@@ -47,14 +49,18 @@ class Division {
     std::vector<net::Future<Answer>> replies;
     replies.reserve(far_.size());
     for (const auto& [region, portion] : far_) replies.push_back(send(region, portion.request));
-    if (!is_placeable(near_.request, staged_)) {
-      Result<> has_roads = co_await RoadsNeeded::wait(tools_.scope, deadline_, staged_.costs.map(), near_.request);
-      if (has_roads)
-        has_roads = co_await keep_placeable(near_.request, staged_.map_key, staged_, tools_.scope, deadline_);
+    const map::SnapRule& rule = snapshot::snap_rule_of(staged_.snapshot->manifest);
+    std::optional<PlaceJob> job;
+    if (has_near_roads_) job = PlaceJob::if_movable(staged_.costs, near_.request, rule);
+    if (!job) {
+      const std::function<bool()> ask = [this] {
+        return RoadsNeeded::ask(staged_.costs.map(), near_.request) && can_move_points(near_.request, staged_);
+      };
+      const Result<> has_roads = co_await RoadsNeeded::wait(tools_.scope, deadline_, ask);
       if (!has_roads) co_return error_of(has_roads);
+      job.emplace(staged_.costs, near_.request, rule);
     }
-    PlaceJob job{staged_.costs, near_.request, snapshot::snap_rule_of(staged_.snapshot->manifest)};
-    Answer own = tools_.replier.reply(job, staged_, near_.request, tools_.scope.now());
+    Answer own = tools_.replier.reply(*job, staged_, near_.request, tools_.scope.now());
     if (!own) co_return own;
     near_.reply = std::move(*own);
     for (size_t part = 0; part < far_.size(); ++part) {
@@ -142,6 +148,8 @@ class Division {
   const Instant deadline_;
   google::protobuf::Arena arena_;
   Portion near_ = new_portion();
+  // This held when the call was divided, and so it holds until the first wait.
+  bool has_near_roads_ = true;
   // Each is listed with one of its regions.
   std::deque<std::pair<RegionId, Portion>> far_;
   std::map<RegionId, Portion*> by_region_;

@@ -1,9 +1,20 @@
 #include "query/place/place_job.h"
 
+#include "query/regions/roads_needed.h"
+
 namespace kestrel::query {
 
-PlaceJob::PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule) {
+PlaceJob::PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
+    : PlaceJob(costs, request, Placer{costs, rule}.snap_all(request)) {}
+
+std::optional<PlaceJob> PlaceJob::if_movable(const overlay::Costs& costs, const Request& request,
+                                             const map::SnapRule& rule) {
   Snapped snapped = Placer{costs, rule}.snap_all(request);
+  if (!RoadsNeeded::ask_to_move(costs, snapped)) return std::nullopt;
+  return PlaceJob{costs, request, std::move(snapped)};
+}
+
+PlaceJob::PlaceJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped) {
   response_.set_map(costs.map().id());
   response_.mutable_placements()->Reserve(request.points_size());
   const auto has_previous_hint = [](const v1::Point& point) { return !point.previous_hint().empty(); };

@@ -11,6 +11,10 @@ class PlaceJob {
   using Response = v1::PlaceResponse;
 
   PlaceJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
+  // The points' own roads must be there. It gives nothing unless can_move_points holds too, which it tells without
+  // placing any point twice.
+  static std::optional<PlaceJob> if_movable(const overlay::Costs& costs, const Request& request,
+                                            const map::SnapRule& rule);
 
   static bool solve_here(const overlay::Costs& /*costs*/, overlay::Search& /*search*/) { return true; }
   static net::Task<Result<>> solve(AcrossRegions& /*regions*/) { co_return Result<>{}; }
@@ -22,6 +26,8 @@ class PlaceJob {
   bool heeds_all_hints() const { return heeds_all_hints_; }
 
  private:
+  PlaceJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped);
+
   Response response_;
   bool heeds_all_hints_ = false;
 };

@@ -6,6 +6,26 @@
 #include "map/paging/pager.h"
 
 namespace kestrel::query {
+namespace {
+
+bool is_blocked(const map::Map& map, const map::MapBarriers& barriers, const map::Snap& snap) {
+  return std::ranges::any_of(snap.positions(), [&](map::Position at) {
+    return barriers.is_cut_off(map, at.segment) || map::is_stuck(map, barriers, at.segment);
+  });
+}
+
+}  // namespace
+
+bool RoadsNeeded::ask_to_move(const overlay::Costs& costs, const Snapped& points) {
+  if (!may_move_far(costs)) return true;
+  const map::Map& map = costs.map().of(points.profile);
+  bool are_there = true;
+  for (size_t point = 0; point < points.snaps.size(); ++point) {
+    if (is_blocked(map, costs.barriers, points.snaps[point]))
+      are_there &= map.pager()->ask(map, points.pins[point].place, map::Pager::Reach::kMove);
+  }
+  return are_there;
+}
 
 bool RoadsNeeded::ask(const map::Map& map, const std::vector<SegmentId>& segments) {
   return map.pager() == nullptr || map.pager()->ask(segments);
@@ -59,7 +79,7 @@ void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Poin
 
 void RoadsNeeded::add(const v1::Point& point, Role role) {
   using enum map::Pager::Reach;
-  if (!client::is_sound(point)) return;
+  if ((!are_there_ && !fetches_) || !client::is_sound(point)) return;
   if (moving_) return add_if_moved(point, role);
   add(point.lon(), point.lat(), point.radius_m() > map::Pin::kDefaultRadiusM ? kAnyRadius : kUsualRadius);
   for (const v1::Fix& fix : client::last_fixes_of(point)) {
@@ -77,12 +97,8 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
 void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {
   const map::Map& map = map_.of(profile_);
   if (map.pager()->has(map, client::place_of(point), map::Pager::Reach::kMove)) return;
-  const map::MapBarriers& barriers = moving_->first;
-  const auto is_blocked = [&](map::Position at) {
-    return barriers.is_cut_off(map, at.segment) || map::is_stuck(map, barriers, at.segment);
-  };
-  const map::Snap snap = moving_->second.snap(point, role, profile_);
-  if (std::ranges::any_of(snap.positions(), is_blocked)) add(point.lon(), point.lat(), map::Pager::Reach::kMove);
+  if (is_blocked(map, moving_->first, moving_->second.snap(point, role, profile_)))
+    add(point.lon(), point.lat(), map::Pager::Reach::kMove);
 }
 
 void RoadsNeeded::add(const List<v1::Point>& points, Role of_first) {

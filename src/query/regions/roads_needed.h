@@ -21,12 +21,14 @@ class RoadsNeeded {
   }
   // Likewise for the roads that the barriers may move its points to. It places the far ones to find out.
   static bool ask_to_move(const overlay::Costs& costs, const map::SnapRule& rule, const auto& request) {
-    if (costs.map().pager() == nullptr || costs.map().pager()->has_all() || !costs.barriers.any()) return true;
+    if (!may_move_far(costs)) return true;
     RoadsNeeded roads{costs.map()};
     roads.moving_.emplace(costs.barriers, Placer{costs, rule});
     roads.add_all(request);
     return roads.are_there_;
   }
+  // The same for points that have been snapped.
+  static bool ask_to_move(const overlay::Costs& costs, const Snapped& points);
   static bool are_there(const map::Map& map, const auto& message) { return ask(map, message, false); }
   static bool ask(const map::Map& map, const std::vector<SegmentId>& segments);
   // For carrying the request's route over from the map that it is of.
@@ -49,6 +51,10 @@ class RoadsNeeded {
   using List = google::protobuf::RepeatedPtrField<T>;
 
   explicit RoadsNeeded(const map::Map& map) : map_(map) {}
+
+  static bool may_move_far(const overlay::Costs& costs) {
+    return costs.map().pager() != nullptr && !costs.map().pager()->has_all() && costs.barriers.any();
+  }
 
   void add_all(const auto& message) {
     if constexpr (std::is_same_v<decltype(message), const v1::Point&>) {
