@@ -1,7 +1,6 @@
 #include "overlay/search.h"
 
 #include <boost/container/static_vector.hpp>
-#include <ranges>
 
 #include "map/path.h"
 #include "overlay/labels/label_trips.h"
@@ -39,6 +38,14 @@ const RegionLabels* labels_of_all(const Costs& costs, std::span<const End> sourc
   return costs.labels[regions.front()].get();
 }
 
+// Ends with no place do not count, but a target must have one.
+bool are_within(double radius_m, std::span<const End> sources, std::span<const End> targets) {
+  const auto placed = std::ranges::find_if(targets, [](const End& end) { return end.place.has_value(); });
+  if (placed == targets.end()) return false;
+  const auto is_near = [&](const End& end) { return !end.place || distance_m(*placed->place, *end.place) <= radius_m; };
+  return std::ranges::all_of(sources, is_near) && std::ranges::all_of(targets, is_near);
+}
+
 // This choice is for matrices with lengths. A fan pays for each pair, and a table for each end. Far pairs cost several
 // times as much as near ones, and each fan as much as a few more.
 bool fans_beat_table(std::span<const End> sources, std::span<const End> targets) {
@@ -46,12 +53,16 @@ bool fans_beat_table(std::span<const End> sources, std::span<const End> targets)
   constexpr double kNearM = 20'000;
   const size_t pairs = sources.size() * targets.size(), ends = sources.size() + targets.size();
   if (pairs <= kFarPairsAnEnd * ends) return true;
-  const auto placed = std::ranges::find_if(targets, [](const End& end) { return end.place.has_value(); });
-  if (placed == targets.end() || !is_for_fans(pairs + kPairsAFan * targets.size(), ends)) return false;
-  const auto is_near = [centre = placed->place](const End& end) {
-    return !centre || !end.place || distance_m(*centre, *end.place) <= kNearM;
-  };
-  return std::ranges::all_of(sources, is_near) && std::ranges::all_of(targets, is_near);
+  return is_for_fans(pairs + kPairsAFan * targets.size(), ends) && are_within(kNearM, sources, targets);
+}
+
+// The same choice where a fan may need a tree of paths through the cells, as for a pickup on a border road. The trees
+// give up on paths of over an hour, so the ends must be that near even on foot.
+bool trees_beat_table(std::span<const End> sources, std::span<const End> targets) {
+  constexpr size_t kSourcesATarget = 4;
+  constexpr double kNearM = 3000;
+  return targets.size() > 1 && targets.size() <= kFewEnds && sources.size() >= kSourcesATarget * targets.size() &&
+         are_within(kNearM, sources, targets);
 }
 
 // No hub lies on most paths between such ends, so only a fan can use the labels.
@@ -87,22 +98,6 @@ std::optional<ChosenStop> choose_stop(std::span<const TimedEnd> stops, std::span
     if (!best || rank(stop) < rank(best->index)) best = {stop, times[stop]};
   }
   return best;
-}
-
-Boundary boundary_for(Direction direction) { return direction == Direction::kFromSource ? kExits : kEntries; }
-
-Label label_of(const Step& step, Direction direction) {
-  return {step.cell->region, direction, {step.boundary, step.boundary + step.cell->boundary[step.by]}};
-}
-
-// It skips the places that are beyond the border's end, or have no path.
-void measure_label(const Costs& costs, const Step& step, const auto& places, Odometer& odometer, Label& label) {
-  odometer.reset(costs.map(), &costs, true);
-  label.lengths_cm.resize(label.times_ms.size());
-  for (const uint32_t place : places) {
-    if (place < label.times_ms.size() && label.times_ms[place] != kNoPath)
-      label.lengths_cm[place] = odometer.length_of(Reach{&step, place});
-  }
 }
 
 // Where a gap's entry or exit is on its region's border.
@@ -160,7 +155,8 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   Matrix matrix{std::vector<uint32_t>(pairs, kNoPath), std::vector<uint64_t>(with_lengths ? pairs : 0)};
   for (const std::span<const End> ends : {sources, targets}) add_regions_of(costs, ends, matrix.regions);
   const RegionLabels* const labels = labels_of_all(costs, sources, targets, matrix.regions);
-  if (with_lengths && labels != nullptr && has_lengths(*labels) && fans_beat_table(sources, targets)) {
+  const bool has_all_lengths = with_lengths && labels != nullptr && has_lengths(*labels);
+  if (has_all_lengths ? fans_beat_table(sources, targets) : with_lengths && trees_beat_table(sources, targets)) {
     scratch_->thin.measure_each(costs, sources, targets, matrix);
   } else if (pairs == 1 || (labels != nullptr && sources.size() == 1 && pairs <= kFewTargets)) {
     for (size_t pair = 0; pair < pairs; ++pair) {
@@ -238,19 +234,20 @@ void Search::spread(const Costs& costs, std::span<const TimedEnd> ends, Spread& 
 }
 
 Label Search::label(const Costs& costs, std::span<const map::Position> positions, Direction direction,
-                    bool with_lengths) {
-  const Step& step = climb_region(costs, positions, boundary_for(direction), scratch_->arena);
-  Label label = label_of(step, direction);
-  if (with_lengths)
-    measure_label(costs, step, std::views::iota(size_t{0}, label.times_ms.size()), scratch_->odometer, label);
-  return label;
-}
-
-Label Search::label_measured_at(const Costs& costs, std::span<const map::Position> positions, Direction direction,
-                                std::span<const uint32_t> places) {
-  const Step& step = climb_region(costs, positions, boundary_for(direction), scratch_->arena);
-  Label label = label_of(step, direction);
-  measure_label(costs, step, places, scratch_->odometer, label);
+                    bool with_lengths, std::span<const uint32_t> measured_places) {
+  const Boundary by = direction == Direction::kFromSource ? kExits : kEntries;
+  const Step& step = climb_region(costs, positions, by, scratch_->arena);
+  const uint32_t places = step.cell->boundary[by];
+  Label label{step.cell->region, direction, {step.boundary, step.boundary + places}};
+  if (!with_lengths) return label;
+  scratch_->odometer.reset(costs.map(), &costs, true);
+  label.lengths_cm.resize(places);
+  const auto measure = [&](uint32_t place) {
+    if (place < places && label.times_ms[place] != kNoPath)
+      label.lengths_cm[place] = scratch_->odometer.length_of(Reach{&step, place});
+  };
+  for (const uint32_t place : measured_places) measure(place);
+  for (uint32_t place = 0; place < places && measured_places.empty(); ++place) measure(place);
   return label;
 }
 

@@ -195,11 +195,10 @@ class Search {
   // Lowers the times to the least over these ends.
   void spread(const Costs& costs, std::span<const TimedEnd> ends, Spread& spread);
 
-  // Takes one or more positions, all in one held region.
-  Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);
-  // The same, with lengths only at these places on the border and 0 at the others. Each costs as much as a route.
-  Label label_measured_at(const Costs& costs, std::span<const map::Position> positions, Direction direction,
-                          std::span<const uint32_t> places);
+  // Takes one or more positions, all in one held region. Each length costs as much as a route, so if some places on the
+  // border are named, it measures only those and gives the others 0.
+  Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths,
+              std::span<const uint32_t> measured_places = {});
 
   // Fills a gap in another node's route, under the same snapshot. If the gap starts at the source or ends at the
   // target, `positions` are those that its label was made from. Fails if the region is not held or the gap is no path.

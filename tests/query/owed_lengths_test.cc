@@ -26,13 +26,16 @@ TEST(OwedLengths, ArePaidForAMarkOfTheLabelAndForNoOther) {
   const overlay::End travelled{.label = &label};
   overlay::Matrix owing = search.matrix(costs, {&source, 1}, {&travelled, 1}, true);
   ASSERT_NE(owing.lengths_cm, whole.lengths_cm);
-  const Side targets{map, to, {}, Direction::kToTarget};
-  ASSERT_TRUE(pay_lengths(costs, search, targets, owing));
+  const OwedLengths owed{owing, Direction::kToTarget, 0, 1};
+  ASSERT_EQ(owed.places().size(), 1);
+  EXPECT_FALSE(owed.pay(search.label(costs, to, Direction::kToTarget, false)));
+  const overlay::Label measured = search.label(costs, to, Direction::kToTarget, true, owed.places());
+  ASSERT_TRUE(owed.pay(measured));
   EXPECT_EQ(owing.lengths_cm, whole.lengths_cm);
 
   for (const uint64_t beyond : {label.lengths_cm.back() + label.lengths_cm.front(), UINT64_MAX}) {
     owing.lengths_cm = {beyond};
-    EXPECT_FALSE(pay_lengths(costs, search, targets, owing));
+    EXPECT_FALSE(OwedLengths(owing, Direction::kToTarget, 0, 1).pay(measured));
   }
 }
 

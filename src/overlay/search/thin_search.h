@@ -19,7 +19,7 @@ class ThinSearch {
 
   // Takes and fills in `matrix` as search_table() does.
   void run(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix);
-  // Does the same with lengths, by one fan to each target. The targets must be positions.
+  // Does the same with lengths, by one fan to each target.
   void measure_each(const Costs& costs, std::span<const End> sources, std::span<const End> targets, Matrix& matrix);
   // For one pair's time, if labels can tell it. The path then stays in its region.
   bool time_by_labels(const Costs& costs, const End& source, const End& target, uint32_t& time) {

@@ -177,7 +177,7 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   for (const auto& [side, snaps] : {std::pair{"source", source_snaps()}, {"target", target_snaps()}}) {
     for (size_t i = 0; i < snaps.size(); ++i) list_if_off_road(snaps[i], side, i, *response->mutable_off_road());
   }
-  response->mutable_moved()->Swap(&moved_);
+  if (!moved_.empty()) response->mutable_moved()->Swap(&moved_);
   if (errands_) errands_->list_points(*response);
   if (request_.with_positions()) list_placements(*response);
   return response;

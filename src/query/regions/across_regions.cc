@@ -28,8 +28,8 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
   for (const uint32_t region : block.regions()) matrix.regions.emplace_back(region);
 }
 
-// The smaller side travels as labels. But a far label's lengths cost as much as dozens of held labels, which owe
-// theirs.
+// The smaller side travels as labels. But far labels with lengths take two more round trips, which a few held ones
+// spare.
 bool should_sources_stay(const overlay::Costs& costs, const Side& sources, const Side& targets, bool with_lengths) {
   constexpr size_t kFewParts = 16;
   const size_t rows = sources.parts().size(), columns = targets.parts().size();
@@ -98,22 +98,14 @@ net::Task<Result<std::vector<std::string>>> AcrossRegions::labels(const Side& si
   const PartsBySite owners = by_site(side);
   std::map<Site, net::Future<Result<pb::LabelResponse>>> replies;
   for (const auto& [site, parts] : owners) {
-    if (site == kHere || users.size() == users.count(site)) continue;
+    if (users.size() == users.count(site)) continue;
     pb::LabelRequest request;
     request.set_to_target(side.direction() == overlay::Direction::kToTarget);
-    request.set_with_lengths(with_lengths);
     for (const uint32_t part : parts)
       to_wire(side.positions(side.parts()[part]), *request.add_ends()->mutable_positions());
     replies.emplace(site, ask(site, kLabel, std::move(request)));
   }
   std::vector<std::string> all(side.parts().size());
-  if (owners.contains(kHere) && users.size() > users.count(kHere)) {
-    for (const uint32_t part : owners.at(kHere)) {
-      overlay::Label label = search_.label(costs(), side.positions(side.parts()[part]), side.direction(), false);
-      if (with_lengths) owe_lengths(label);
-      all[part] = label.to_bytes();
-    }
-  }
   for (const auto& [site, reply] : replies) {
     Result<pb::LabelResponse> made = co_await reply;
     if (!made) co_return error_of(made);
@@ -121,7 +113,43 @@ net::Task<Result<std::vector<std::string>>> AcrossRegions::labels(const Side& si
     KESTREL_CHECK(static_cast<size_t>(made->labels_size()) == parts.size());
     for (int i = 0; i < made->labels_size(); ++i) all[parts[i]] = std::move(*made->mutable_labels(i));
   }
+  for (std::string& bytes : all) {
+    if (!with_lengths || bytes.empty()) continue;
+    Result<overlay::Label> label = overlay::Label::from_bytes(map(), bytes);
+    if (!label) co_return misshapen_reply();
+    owe_lengths(*label);
+    bytes = label->to_bytes();
+  }
   co_return all;
+}
+
+net::Task<Result<>> AcrossRegions::pay_lengths(const Side& side, overlay::Matrix& matrix) {
+  const auto owed_by = [&](uint32_t part) { return OwedLengths{matrix, side.direction(), part, side.parts().size()}; };
+  std::vector<std::pair<std::vector<uint32_t>, net::Future<Result<pb::LabelResponse>>>> replies;
+  for (const auto& [site, parts] : by_site(side)) {
+    pb::LabelRequest request;
+    request.set_to_target(side.direction() == overlay::Direction::kToTarget);
+    request.set_with_lengths(true);
+    std::vector<uint32_t> owing;
+    for (const uint32_t part : parts) {
+      const std::vector<uint32_t> places = owed_by(part).places();
+      if (places.empty()) continue;
+      owing.push_back(part);
+      pb::End& end = *request.add_ends();
+      to_wire(side.positions(side.parts()[part]), *end.mutable_positions());
+      end.mutable_measured_places()->Add(places.begin(), places.end());
+    }
+    if (!owing.empty()) replies.emplace_back(std::move(owing), ask(site, kLabel, std::move(request)));
+  }
+  for (const auto& [parts, reply] : replies) {
+    const Result<pb::LabelResponse> made = co_await reply;
+    if (!made) co_return error_of(made);
+    for (int i = 0; i < made->labels_size(); ++i) {
+      const Result<overlay::Label> label = overlay::Label::from_bytes(map(), made->labels(i));
+      if (!label || !owed_by(parts[i]).pay(*label)) co_return misshapen_reply();
+    }
+  }
+  co_return Result<>{};
 }
 
 void AcrossRegions::set_end(pb::End& end, Site site, const Side& side, uint32_t part,
@@ -185,7 +213,10 @@ net::Task<Result<overlay::Matrix>> AcrossRegions::finish_matrix(SentMatrix sent)
     paste(*block, parts, sources_stay, others, sources_stay ? others : sent.matrix.times_ms.size() / others,
           sent.matrix);
   }
-  if (!pay_lengths(costs(), search_, *sent.travelling, sent.matrix)) co_return misshapen_reply();
+  if (!sent.matrix.lengths_cm.empty()) {
+    const Result<> paid = co_await pay_lengths(*sent.travelling, sent.matrix);
+    if (!paid) co_return error_of(paid);
+  }
   co_return std::move(sent.matrix);
 }
 

@@ -73,10 +73,12 @@ class AcrossRegions {
   template <typename In, typename Out>
   net::Future<Result<Out>> ask(Site site, const net::Method<In, Out>& method, In request);
 
-  // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others. Those
-  // of held parts owe their lengths.
+  // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others. They owe
+  // any lengths.
   net::Task<Result<std::vector<std::string>>> labels(const Side& side, const PartsBySite& users, bool with_lengths);
   net::Task<Result<std::vector<std::string>>> all_labels(const Side& side);
+  // For a matrix that those labels have served.
+  net::Task<Result<>> pay_lengths(const Side& side, overlay::Matrix& matrix);
   void set_end(pb::End& end, Site site, const Side& side, uint32_t part, const std::vector<std::string>& labels) const;
   net::Task<Result<LegPieces>> leg_pieces(const Side& source, const Side& target, bool as_lines);
 

@@ -1,11 +1,15 @@
 #include "query/regions/owed_lengths.h"
 
+#include <algorithm>
+
 namespace kestrel::query {
 namespace {
 
 // A mark is its place plus one, times this. No path that has a time is a tenth as long.
 constexpr uint64_t kMarkCm = uint64_t{1} << 40;
 static_assert(overlay::kNoPath * (map::Speed{UINT8_MAX}.kmh() / 36) * 10 < kMarkCm);
+
+uint32_t place_in(uint64_t marked_cm) { return marked_cm / kMarkCm - 1; }
 
 }  // namespace
 
@@ -14,29 +18,28 @@ void owe_lengths(overlay::Label& label) {
   for (uint64_t mark = 0; uint64_t& length_cm : label.lengths_cm) length_cm = mark += kMarkCm;
 }
 
-bool pay_lengths(const overlay::Costs& costs, overlay::Search& search, const Side& side, overlay::Matrix& matrix) {
-  const size_t parts = side.parts().size(), others = matrix.lengths_cm.size() / parts;
-  const bool are_rows = side.direction() == overlay::Direction::kFromSource;
-  std::vector<uint32_t> places;
-  std::vector<uint64_t*> owed;
-  for (size_t part = 0; part < parts; ++part) {
-    places.clear();
-    owed.clear();
-    for (size_t other = 0; other < others; ++other) {
-      uint64_t& length_cm = matrix.lengths_cm[are_rows ? part * others + other : other * parts + part];
-      if (length_cm < kMarkCm) continue;
-      places.push_back(length_cm / kMarkCm - 1);
-      owed.push_back(&length_cm);
-    }
-    if (owed.empty()) continue;
-    const Part& own = side.parts()[part];
-    if (costs.regions[own.region] == nullptr) return false;
-    const overlay::Label label = search.label_measured_at(costs, side.positions(own), side.direction(), places);
-    for (size_t i = 0; const uint32_t place : places) {
-      if (place >= label.times_ms.size() || label.times_ms[place] == overlay::kNoPath) return false;
-      uint64_t& length_cm = *owed[i++];
-      length_cm = length_cm % kMarkCm + label.lengths_cm[place];
-    }
+OwedLengths::OwedLengths(overlay::Matrix& matrix, overlay::Direction direction, size_t end, size_t ends) {
+  const bool is_row = direction == overlay::Direction::kFromSource;
+  const size_t others = matrix.lengths_cm.size() / ends;
+  for (size_t other = 0; other < others; ++other) {
+    uint64_t& length_cm = matrix.lengths_cm[is_row ? end * others + other : other * ends + end];
+    if (length_cm >= kMarkCm) marked_.push_back(&length_cm);
+  }
+}
+
+std::vector<uint32_t> OwedLengths::places() const {
+  std::vector<uint32_t> places(marked_.size());
+  std::ranges::transform(marked_, places.begin(), [](const uint64_t* length_cm) { return place_in(*length_cm); });
+  std::ranges::sort(places);
+  places.erase(std::ranges::unique(places).begin(), places.end());
+  return places;
+}
+
+bool OwedLengths::pay(const overlay::Label& label) const {
+  for (uint64_t* const length_cm : marked_) {
+    const uint32_t place = place_in(*length_cm);
+    if (place >= label.lengths_cm.size() || label.times_ms[place] == overlay::kNoPath) return false;
+    *length_cm = *length_cm % kMarkCm + label.lengths_cm[place];
   }
   return true;
 }

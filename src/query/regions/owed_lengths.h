@@ -1,19 +1,30 @@
 // A label's lengths take a route to each place on its region's border, yet a call's paths use only a few of them.
 //
-// So a node that sends a label of its own *owes* the lengths. In place of each it puts a mark that names the place, in
-// bits that no length uses. Paths are chosen by their times alone, so the other node adds a mark as it would a length.
-// The sum that comes back then tells which length is due. See journal/calls-near-borders.md.
+// So a label *owes* its lengths. In place of each it has a mark that names the place, in bits that no length uses.
+// Paths are chosen by their times alone, so a search adds a mark as it would a length. The sums then tell which lengths
+// are due. See journal/calls-near-borders.md.
 #pragma once
 
-#include "query/points.h"
+#include "overlay/search.h"
 
 namespace kestrel::query {
 
-// Gives a label that has no lengths the marks.
+// Gives a label the marks.
 void owe_lengths(overlay::Label& label);
 
-// Replaces the marks in a matrix of parts with the lengths that they stand for. `side` has travelled, and only its held
-// parts owe any. False if a mark names a place that its label has no path to.
-bool pay_lengths(const overlay::Costs& costs, overlay::Search& search, const Side& side, overlay::Matrix& matrix);
+// The marks in one row or column of a matrix, whose end was such a label. Borrows the matrix.
+class OwedLengths {
+ public:
+  // `ends` counts the rows of a matrix for a source, and its columns for a target.
+  OwedLengths(overlay::Matrix& matrix, overlay::Direction direction, size_t end, size_t ends);
+
+  // Ascending: those on the border whose lengths are due.
+  std::vector<uint32_t> places() const;
+  // Puts those lengths in place of the marks. False if the label lacks one.
+  bool pay(const overlay::Label& label) const;
+
+ private:
+  std::vector<uint64_t*> marked_;
+};
 
 }  // namespace kestrel::query

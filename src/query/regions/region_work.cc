@@ -115,7 +115,8 @@ Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged&
   for (const pb::End& end : request.ends()) {
     const std::span<const map::Position> positions = reader.read(end.positions());
     if (!reader.status()) return error_of(reader.status());
-    response.add_labels(search.label(staged.costs, positions, direction, request.with_lengths()).to_bytes());
+    const std::span places{end.measured_places().data(), static_cast<size_t>(end.measured_places_size())};
+    response.add_labels(search.label(staged.costs, positions, direction, request.with_lengths(), places).to_bytes());
   }
   return response;
 }
