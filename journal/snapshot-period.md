@@ -73,6 +73,29 @@ In that run of the continent, the hot regions grew to nine copies, one on each m
 and two thirds of the slowest 1% of matching calls had taken a second hop, which those copies spare. Labels began at the same load, and the run does not tell their share of the 8.2 cores from the copies'.
 [The budget of copies](copies-by-demand.md) still counts 5 s, as that period comes back in any trouble.
 
+## Why it seldom began at full size
+
+In [the third run](where-the-time-goes.md#the-third-run), 3 of about 63 rounds had a whole rest. The cause was [a plain bug](bugs/brink-longer-period-never-begins.md): looks for orders read all the probes between them.
+
+| Option | Verdict |
+|---|---|
+| A look reads to the end | Alone, it would read 30 MB a second on the store's loop, and much of that from the disk |
+| A log or an index of their own for orders | A new format, where the logs' counts of backlog already say which stretches have an order |
+| **Reads pass over the stretches that have nothing for them** | Chosen. It also serves each round's search, and each change of an override |
+
+Every other condition was then read against that platform.
+
+| There | Does the rest hold? |
+|---|---|
+| Seals take 3 to 5 s, and a round waits 3 | Yes. The late ones go into an extra snapshot. Only a seal that takes 9 s counts as trouble |
+| Staging takes 5 s | Yes, as the leader does not look at it. But labels that were put off, and the extra snapshot, [each wasted work](staging-cost.md#a-second-attempt) |
+| A zone is lost | Yes, from 20 s after its regions have settled. `Rest.ItComesBackWhileAZoneIsLostAndTheOtherOwnersAreSlow` loses a node of each role |
+| The hot downtown moves | Copies on query nodes do not count. A region that changes its owner for the sake of balance does |
+| A place's feed is lost | No, for as long as that lasts, however small the place |
+
+The last two stay, as the docs promise 5 s during such trouble and for 20 s afterwards. In simulation the minute after a planned move had 8 or 9 snapshots, where a calm one has 4.
+[With no wait after such a move](../experiments/rest_after_moves.patch) it had 6 or 7. No bound on a jam, a closure or a receipt needs that wait, so it is the first thing to give up if owners move every minute or two.
+
 ## Left over
 
 A replica that lags is kept out of rotation for 6 s, which was meant to span a period. At 15 s, one that is late with every snapshot comes back between them.

@@ -10,4 +10,6 @@ Status: fixed. Found by a tester (a model), with real processes of 0.11.0, in 2 
 
 **Test.** `RareRegion.OneReadPassesAnyAmountOfOtherBatches` and its neighbour, and `Rest.TheLogSaysWhyOneEnds`.
 
+On real processes, with 840,000 probes a second in one log, snapshots came 4.2 to 5.8 s apart before, and 14.3 to 16.4 s after, with one extra. That is one run of each. The tester's own case sends more, and in two tries its control failed on a crowded machine. A closure's early round was not timed at that rate.
+
 **Cost.** None was found. No format or protocol changes.
