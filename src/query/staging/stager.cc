@@ -203,6 +203,8 @@ bool Stager::is_in_haste() const {
   if (shelf_.is_behind() || BootClock::now() < haste_until_.load()) return true;
   const StagedPtr staged = shelf_.newest();
   const snapshot::SnapshotPtr newest = feed_.newest();
+  // A node that has no region yet has no searches to leave cores to.
+  if (staged && staged->regions().empty()) return true;
   if (!staged || !newest || newest->manifest.map() != staged->snapshot->manifest.map()) return false;
   const Instant long_ago = BootClock::now() - timers::kRecoveredWithin - staged->snapshot->rest();
   return std::ranges::any_of(staged->regions(), [&](RegionId region) {
@@ -213,7 +215,12 @@ bool Stager::is_in_haste() const {
 
 Result<> Stager::prepare_layouts(Holdings holdings) {
   const snapshot::SnapshotPtr newest = feed_.newest();
-  if (!newest) return {};
+  // After a power cut, the ingest nodes take longer to come back than the layouts take to build.
+  if (!newest) {
+    const std::scoped_lock lock{building_early_};
+    layouts_.keep_only(holdings);
+    return build_layouts(holdings);
+  }
   const std::string& newest_map = newest->manifest.map();
   holdings.try_emplace(newest_map);
   layouts_.keep_only(holdings);
@@ -221,6 +228,10 @@ Result<> Stager::prepare_layouts(Holdings holdings) {
   if (const StagedPtr staged = shelf_.newest(); !staged || staged->map_key != key_of_map(newest_map)) {
     holdings.erase(newest_map);
   }
+  return build_layouts(holdings);
+}
+
+Result<> Stager::build_layouts(const Holdings& holdings) {
   for (const auto& [map_id, regions] : holdings) {
     if (std::ranges::includes(layouts_.built(map_id), regions)) continue;
     const Result<map::Map> map = maps_.find(map_id);
@@ -289,6 +300,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
       feed_.prefetch(*snapshot, region, speeds_[region]);
     }
   }
+  if (last == nullptr) const std::scoped_lock until_built{building_early_};
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;

@@ -45,6 +45,7 @@ class Stager {
   void repeat(const std::stop_token& stop, const char* thread_name, Step step);
   bool is_in_haste() const;
   Result<> prepare_layouts(Holdings holdings);
+  Result<> build_layouts(const Holdings& holdings);
   Result<> stage_wanted(Holdings holdings);
   Result<> stage(SnapshotId id, const Holdings& holdings);
   void watch_memory(const std::stop_token& stop);
@@ -68,6 +69,8 @@ class Stager {
   const std::function<void()> on_progress_;
   const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
+  // This is held while layouts are built with no snapshot yet, so that the first staging does not build them too.
+  std::mutex building_early_;
   std::atomic<Instant> haste_until_{};
   // The segments of every map that it holds or is about to.
   std::atomic<uint64_t> held_segments_ = 0;
