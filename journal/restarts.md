@@ -75,6 +75,7 @@ In the last row the node now has its layouts before the ingest node has a snapsh
 | Layouts are built while there is no snapshot | With all starting at once, 7.1, 7.7 and 6.2 s became 7.1, 6.3 and 5.8 |
 | Pages are opened while there is no view | After a power cut, the reading runs beside the ingest nodes' start, which took 11 to 15 s at full size |
 | The workers that open pages are woken once. Each run left a post, and each post cost a look through all the pages | Their CPU went from 0.79 and 0.60 s to 0.60 and 0.59. It had been 1.6 s in one run from the disk |
+| A region's pages are listed once. They were listed for all of a node's regions at each change, and again for each one that it loaded | Each move of a region spares the second phase above, once or twice. That is by the code |
 
 Each page is read once, and hashed twice: against the index, and in small pieces for the watch on damage. That takes 0.35 ns a byte, so checking less would gain under a second.
 

@@ -201,15 +201,17 @@ void Pager::hold_only(const Map& map, std::span<const RegionId> regions) {
   for (const RegionId region : held_) {
     if (!wanted.contains(region)) has_all_ = is_loaded_[region.value] = false;
   }
-  if (std::exchange(held_, wanted) != wanted) file_.hold(pages_of(map, held_));
+  if (std::exchange(held_, wanted) != wanted) file_.hold(held_pages(map));
 }
 
 void Pager::load(const Map& map, RegionId region) {
+  std::vector<bool> pages;
   {
     const std::scoped_lock lock{mutex_};
-    if (held_.insert(region).second) file_.hold(pages_of(map, held_));
+    if (held_.insert(region).second) file_.hold(held_pages(map));
+    pages = pages_of(map, region);
   }
-  wait_for(pages_of(map, {region}), kPatienceToLoad, [&] {
+  wait_for(pages, kPatienceToLoad, [&] {
     const std::scoped_lock lock{mutex_};
     return held_.contains(region);
   });
@@ -235,23 +237,32 @@ std::vector<bool> Pager::common_pages() const {
   return pages;
 }
 
-std::vector<bool> Pager::pages_of(const Map& map, const std::set<RegionId>& regions) const {
+std::vector<bool> Pager::held_pages(const Map& map) {
+  std::vector<bool> pages = common_pages();
+  for (const RegionId region : held_) {
+    const std::vector<bool>& own = pages_of(map, region);
+    for (size_t page = 0; page < pages.size(); ++page) pages[page] = pages[page] || own[page];
+  }
+  return pages;
+}
+
+const std::vector<bool>& Pager::pages_of(const Map& map, RegionId region) {
+  std::vector<bool>& pages = region_pages_[region];
+  if (!pages.empty()) return pages;
   std::vector<bool> patches(index_->patches_size());
-  for (const RegionId region : regions) {
-    const IdRange<SegmentId> segments = map.region(region).segments;
-    const IdRange<SegmentId> of_profile = map.segments_of(map.profile_of(region));
-    const uint32_t each = index_->patch_segments();
-    for (uint32_t own = segments.first.value / each; own * each < segments.last.value; ++own) {
-      patches[own] = true;
-      for (const uint32_t block : index_->patches(static_cast<int>(own)).blocks()) {
-        for_each_patch_near(block, kReachOfRegion, kReachOfRegion, of_profile,
-                            [&](uint32_t patch) { patches[patch] = true; });
-      }
+  const IdRange<SegmentId> segments = map.region(region).segments;
+  const IdRange<SegmentId> of_profile = map.segments_of(map.profile_of(region));
+  const uint32_t each = index_->patch_segments();
+  for (uint32_t own = segments.first.value / each; own * each < segments.last.value; ++own) {
+    patches[own] = true;
+    for (const uint32_t block : index_->patches(static_cast<int>(own)).blocks()) {
+      for_each_patch_near(block, kReachOfRegion, kReachOfRegion, of_profile,
+                          [&](uint32_t patch) { patches[patch] = true; });
     }
   }
-  std::vector<bool> pages = common_pages();
+  pages = common_pages();
   for (const StoredArray& array : map.arrays().layouts) {
-    if (regions.contains(array.region) && !unused_layouts_.contains(array.kind))
+    if (array.region == region && !unused_layouts_.contains(array.kind))
       for_each_page_of(map.bytes_of(array), [&](size_t page) { pages[page] = true; });
   }
   for (int patch = 0; patch < index_->patches_size(); ++patch) {

@@ -6,6 +6,7 @@
 //   if (map.pager() != nullptr && !map.pager()->ask(map, place)) try_again_soon();
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/clock.h"
@@ -87,7 +88,9 @@ class Pager {
   // Of those that have any of these segments.
   void for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns, IdRange<SegmentId> among,
                            const auto& visit) const;
-  std::vector<bool> pages_of(const Map& map, const std::set<RegionId>& regions) const;
+  // These two need the mutex.
+  std::vector<bool> held_pages(const Map& map);
+  const std::vector<bool>& pages_of(const Map& map, RegionId region);
   void for_each_page_of(std::span<const char> bytes, const auto& visit) const;
   std::vector<bool> common_pages() const;
   void wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const;
@@ -109,6 +112,8 @@ class Pager {
   std::atomic<bool> has_all_{false};
   std::mutex mutex_;
   std::set<RegionId> held_;
+  // Listing a large region's pages takes tens of milliseconds, and each change of regions needs those of all.
+  std::map<RegionId, std::vector<bool>> region_pages_;
   std::set<LayoutKind> unused_layouts_;
   PagedFile file_;
 };
