@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
+#include "base/priority.h"
 #include "map/barriers.h"
 #include "map/placing/pin_key.h"
 
@@ -51,6 +52,29 @@ KeptPlacings::KeptPlacings(int bits)
 
 KeptPlacings::~KeptPlacings() { unmap_huge(entries_, sizeof(Entry) << bits_); }
 
+KeptPlacings& KeptPlacings::of_process() {
+  static KeptPlacings& kept = *new KeptPlacings;
+  return kept;
+}
+
+// Asking the kernel to populate them would lock out every mapping of the process meanwhile.
+void KeptPlacings::take_pages_if_wanted() {
+  constexpr size_t kEntriesOfAPage = 4096 / sizeof(Entry);
+  Pages pages = Pages::kTakenByCalls;
+  if (pages_.compare_exchange_strong(pages, Pages::kUnwanted) || pages != Pages::kWanted) return;
+  for (size_t entry = 0; entry < size_t{1} << bits_; entry += kEntriesOfAPage) {
+    std::atomic_ref{entries_[entry].back()}.store(0, std::memory_order_relaxed);
+    let_calls_in();
+  }
+  pages_ = Pages::kTaken;
+}
+
+bool KeptPlacings::may_go_beyond_sample() {
+  Pages pages = pages_.load(std::memory_order_relaxed);
+  if (pages == Pages::kUnwanted) pages_.compare_exchange_strong(pages, Pages::kWanted);
+  return pages == Pages::kTakenByCalls || pages == Pages::kTaken;
+}
+
 size_t KeptPlacings::snap_each(const map::Map& map, std::span<const map::Snapping> all, Luck& luck) {
   if (all.size() < kFewestKeptPins) {
     map::snap_each(map, all);
@@ -71,7 +95,7 @@ size_t KeptPlacings::snap_each(const map::Map& map, std::span<const map::Snappin
   std::array<map::Snapping, kKeptAtOnce> searches;
   size_t sought_count = 0, search_count = 0, missed = 0;
   const uint64_t of_map = hash64(map.id(), seed_);
-  for (const bool seeks_all = luck.is_good(); const map::Snapping& one : some) {
+  for (const bool seeks_all = luck.is_good() && may_go_beyond_sample(); const map::Snapping& one : some) {
     if ((seeks_all || is_in_sample(*one.pin)) && !one.pin->road.segment.valid()) {
       sought[sought_count++] = {key_of_pin(map, of_map, *one.pin), one};
     } else {

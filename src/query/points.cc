@@ -28,10 +28,8 @@ void for_each_point(const CallPoints& call, const auto& visit) {
 }
 
 [[gnu::noinline]] void snap_or_recall(const map::Map& map, std::span<const map::Snapping> searches) {
-  // It is never destroyed, as threads may still be answering when the process exits.
-  static KeptPlacings& kept = *new KeptPlacings;
   thread_local KeptPlacings::Luck luck;
-  kept.snap_each(map, searches, luck);
+  KeptPlacings::of_process().snap_each(map, searches, luck);
 }
 
 std::string hint_with_memory(const map::Map& map, const v1::Point& point, const map::Pin& pin, const map::Snap& snap,

@@ -5,6 +5,7 @@
 #include "base/memory.h"
 #include "base/priority.h"
 #include "cluster/share.h"
+#include "query/kept_placings.h"
 #include "query/metrics/metric_view.h"
 #include "query/regions/region_work.h"
 
@@ -67,6 +68,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
             metrics_.renew();
             tell_staging(directory.self().machine());
             directory.report_now();
+            KeptPlacings::of_process().take_pages_if_wanted();
           },
           [this](SnapshotId id) { lease_.set_failed(id); }) {
   router.charge_calls_to(budget_);

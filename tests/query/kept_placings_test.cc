@@ -66,6 +66,14 @@ TEST(KeptPlacings, ChangeNoPlacingWhateverTheMapTheRoleAndTheClosures) {
   for (uint64_t seed = 1; seed <= 6; ++seed) EXPECT_GT(place_again_and_again(kept, seed, seed), 0.4) << seed;
 }
 
+TEST(KeptPlacings, CallsKeepToTheSampleUntilAnotherThreadHasTakenTheTablesPages) {
+  KeptPlacings kept{16};
+  for (int times = 0; times < 2; ++times) kept.take_pages_if_wanted();
+  EXPECT_LT(place_again_and_again(kept, 1, 1), 0.1);
+  kept.take_pages_if_wanted();
+  EXPECT_GT(place_again_and_again(kept, 1, 2), 0.4);
+}
+
 TEST(KeptPlacings, ChangeNoPlacingWhileThreadsOverwriteEachOthers) {
   KeptPlacings kept{11};
   std::vector<std::future<double>> shares;
