@@ -10,8 +10,10 @@ void yield_to_calls();
 void yield_to_all();
 // Long work calls this every 100 µs or so, with no lock held. It does nothing on other threads than those.
 //
-// Linux asks whether a running thread has had its share only at a tick, every 4 ms. So a thread with calls that was not
-// let in as it woke waits that long. This has it ask sooner, and costs the caller none of its share.
+// Niceness alone leaves a serving thread only half of a core beside three such threads, and Linux asks whose turn it is
+// only every 4 ms. So this hands the core over whenever another thread wants it. A thread that falls far short of its
+// own share that way stops doing so until it has caught up, and meanwhile only has Linux ask sooner.
+// See journal/failures-in-calm.md.
 void let_calls_in();
 
 // Since Linux 6.12 a thread that wakes takes its core at once from one with a longer slice, and else waits for that
