@@ -375,7 +375,9 @@ void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::M
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
   const bool is_round =
       context.urgency >= query::Urgency::kMatching && exchange->request().target == client::kBatch.path;
-  queries_->run_in_bulk(*exchange, context, query::workload_of_decoding(exchange->request().body.size(), is_round),
+  const size_t bytes = exchange->request().body.size();
+  queries_->run_in_bulk(*exchange, context,
+                        is_round ? query::workload_of_decoding_round(bytes) : query::workload_of_decoding(bytes, false),
                         [&scope, exchange, &request, then = std::move(then)](const Result<query::Engine*>& engine,
                                                                              query::Context own) mutable {
                           const Result<> decoded =

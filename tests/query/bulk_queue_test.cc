@@ -282,6 +282,14 @@ TEST(Costs, ABatchIsAsUrgentAsItsLeastUrgentCall) {
   EXPECT_EQ(add(1000, 1000), std::pair(BulkLane::kLong, false));
 }
 
+TEST(Costs, ARoundsBodiesAreDecodedAmongTheBatchesAndHoldUpNoPlace) {
+  const CostMeter costs;
+  const Workload round = workload_of_decoding_round(400'000);
+  EXPECT_EQ(costs.lane_of(round), BulkLane::kSmallCalls);
+  EXPECT_EQ(costs.gives_way_for(round), 0s);
+  EXPECT_EQ(costs.lane_of(workload_of_decoding_round(30'000'000)), BulkLane::kMedium);
+}
+
 TEST(Costs, StepsFaresAndWideMatchingCallsShareNoLaneWithLongIsochrones) {
   v1::RouteRequest steps;
   steps.set_with_steps(true);

@@ -76,6 +76,12 @@ Workload workload_of_decoding(size_t bytes, bool is_matching) {
   return {Kind::kOther, static_cast<int64_t>(bytes) * 4ns, is_matching};
 }
 
+Workload workload_of_decoding_round(size_t bytes) {
+  Workload workload = workload_of_decoding(bytes, true);
+  if (workload.nominal_cost <= kLongestShortCall) workload.kind = Kind::kSmallCalls;
+  return workload;
+}
+
 Duration CostMeter::cost_of(const Workload& workload) const {
   const double excess = excess_.at(static_cast<size_t>(workload.kind)).load(std::memory_order_relaxed);
   return std::chrono::duration_cast<Duration>(workload.nominal_cost * (1 + excess));
@@ -89,7 +95,7 @@ BulkLane CostMeter::lane_of(const Workload& workload) const {
                                       : BulkLane::kLong;
 }
 
-// A round's bodies are decoded in the lane of long Places. If they gave way by their cost, a flood of those would keep
+// A round's bodies are passed on in the lane of long Places. If they gave way by their cost, a flood of those would keep
 // every round from starting.
 Duration CostMeter::gives_way_for(const Workload& workload) const {
   if (workload.is_matching && workload.kind != Kind::kBatch) return 0s;

@@ -37,6 +37,9 @@ Workload workload_of(const pb::BlockRequest& request);
 Workload workload_of(const auto& /*piece*/) { return {}; }
 // Estimates the work of reading a large body, or of passing it on.
 Workload workload_of_decoding(size_t bytes, bool is_matching);
+// Likewise for reading a batch of matching calls. That waits its turn among the batches, since a whole round's bodies
+// would hold up every Place, and take several times their memory until they are begun.
+Workload workload_of_decoding_round(size_t bytes);
 
 // Each lane has threads of its own, among which the kernel shares out the cores in slices of a millisecond or so. A
 // call therefore waits only for calls of about its own cost, and even the longest always has a share of the time.
