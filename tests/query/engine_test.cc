@@ -894,6 +894,7 @@ TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsAllOfIt) {
 // Matching calls and routes all over the map. Many lie within one region, and many do not.
 v1::BatchRequest random_round(const map::Map& map, Random& random) {
   v1::BatchRequest batch;
+  const bool only_matches = random.chance(0.5);
   while (batch.calls_size() < 300) {
     const v1::Point pickup = random_point(map, random);
     const double reach = random.uniform(0, 0.006);
@@ -902,12 +903,12 @@ v1::BatchRequest random_round(const map::Map& map, Random& random) {
                                                pickup.lat() + random.uniform(-reach, reach)));
     };
     v1::BatchCall& call = *batch.add_calls();
-    if (random.chance(0.2)) {
+    if (!only_matches && random.chance(0.2)) {
       *call.mutable_route()->add_points() = near_pickup();
       *call.mutable_route()->add_points() = pickup;
       continue;
     }
-    for (size_t left = 1 + random.below(20); left > 0; --left) *call.mutable_matrix()->add_sources() = near_pickup();
+    for (size_t left = (only_matches ? 2 : 1) + random.below(20); left > 0; --left) *call.mutable_matrix()->add_sources() = near_pickup();
     *call.mutable_matrix()->add_targets() = pickup;
     call.mutable_matrix()->set_with_distances(random.chance(0.5));
   }

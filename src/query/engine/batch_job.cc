@@ -78,6 +78,29 @@ int points_in(const v1::BatchCall& call) {
   return call.has_route() ? call.route().points_size() : call.matrix().sources_size() + call.matrix().targets_size();
 }
 
+// Places that are near each other mostly have numbers that are.
+uint64_t z_order_of(const v1::Point& point) {
+  if (!Coordinate::in_range(point.lon(), point.lat())) return 0;
+  const Coordinate place = Coordinate::from_degrees(point.lon(), point.lat());
+  const auto x = static_cast<uint32_t>(place.x), y = static_cast<uint32_t>(place.y);
+  constexpr int kFinestBit = 12;
+  uint64_t order = 0;
+  for (int bit = 31; bit >= kFinestBit; --bit) order = order << 2 | (x >> bit & 1) << 1 | (y >> bit & 1);
+  return order;
+}
+
+// Matching calls with nearby pickups read the same cells, so they cost a little less in a row.
+void order_by_pickup(const v1::BatchRequest& batch, std::vector<int>& calls) {
+  std::vector<std::pair<uint64_t, int>> ordered;
+  for (const int call : calls) {
+    const v1::MatrixRequest& matrix = batch.calls(call).matrix();
+    if (matrix.sources_size() < 2 || matrix.targets_size() != 1) return;
+    ordered.emplace_back(z_order_of(matrix.targets(0)), call);
+  }
+  std::ranges::sort(ordered);
+  std::ranges::transform(ordered, calls.begin(), [](const auto& one) { return one.second; });
+}
+
 bool is_open(const v1::BatchResult& result) { return result.result_case() == v1::BatchResult::RESULT_NOT_SET; }
 
 }  // namespace
@@ -293,6 +316,7 @@ void BatchJob::line_up(const Indexes& calls) {
       (!own.has_navigate() && with_request(own, is_live) ? plain_ : alone_).push_back(call);
     }
   }
+  if (for_pieces_.is_large) order_by_pickup(request_, plain_);
 }
 
 void BatchJob::solve_next() {
