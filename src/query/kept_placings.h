@@ -30,8 +30,8 @@ class KeptPlacings {
   static KeptPlacings& of_process();
 
   // A node calls this now and then, on a thread that no call waits for. From the first time on, calls go beyond the
-  // sample only once this has taken the table's pages, which it does when one has wanted to. The kernel can take a fifth
-  // of a second over them. See journal/failures-in-calm.md.
+  // sample only once this has taken the table's pages, which it does when one has wanted to. The kernel can take a
+  // fifth of a second over them. See journal/failures-in-calm.md.
   void take_pages_if_wanted();
 
   // Does the work of map::snap_each, and returns how many of the pins it found among those that it keeps.

@@ -908,7 +908,8 @@ v1::BatchRequest random_round(const map::Map& map, Random& random) {
       *call.mutable_route()->add_points() = pickup;
       continue;
     }
-    for (size_t left = (only_matches ? 2 : 1) + random.below(20); left > 0; --left) *call.mutable_matrix()->add_sources() = near_pickup();
+    for (size_t left = (only_matches ? 2 : 1) + random.below(20); left > 0; --left)
+      *call.mutable_matrix()->add_sources() = near_pickup();
     *call.mutable_matrix()->add_targets() = pickup;
     call.mutable_matrix()->set_with_distances(random.chance(0.5));
   }

@@ -95,8 +95,8 @@ BulkLane CostMeter::lane_of(const Workload& workload) const {
                                       : BulkLane::kLong;
 }
 
-// A round's bodies are passed on in the lane of long Places. If they gave way by their cost, a flood of those would keep
-// every round from starting.
+// A round's bodies are passed on in the lane of long Places. If they gave way by their cost, a flood of those would
+// keep every round from starting.
 Duration CostMeter::gives_way_for(const Workload& workload) const {
   if (workload.is_matching && workload.kind != Kind::kBatch) return 0s;
   return workload.kind == Kind::kSmallCalls ? kBatchesGiveWayFor : kGivingWayToCost * cost_of(workload);
