@@ -1,0 +1,53 @@
+# Calls that fail with no fault
+
+## The problem
+
+On a split map, no single matching call failed at 46% of the query nodes' cores, but at 66% one in 240 did, and 14% of the `Place` calls. A cluster that is to carry its load with a zone lost needs nodes that answer everything at 85%.
+
+All runs are of `bench/split_map` on a generated map of 6 M segments, with two or three query nodes of one core each. The load tool logged the phases of every matching call, and `perf record -e cpu-clock` sampled the nodes' cores.
+Builds of other programs took up to half of those cores at times, so like runs differed by a third and more. Where it could be done, a change was therefore switched on and off every 2 or 4 s within one run.
+
+**The failed calls came in clumps of about a second.** Each had given up two tries of 80 ms, and the nodes' own phases showed little of that time. A clump began on one node, and its retries and passed calls then filled the others.
+
+## The causes
+
+| Cause | How it showed | Remedy |
+|---|---|---|
+| **1.** Once the [kept placings](kept-placings.md) first paid, a few calls wrote all over the table's other 60 MB. Their serving thread waited while the kernel cleared 30 huge pages, at 6 ms each on this virtual machine | In seven runs, 15 to 260 matching calls failed in the first seconds of the load. Two of them were profiled, and a node's serving thread had spent about 180 ms in `init_pages_in_batches` just then. It happens once in a process's life, when drivers' fixes first come again often enough | The stager takes the pages, and calls keep to the sample until then |
+| **2.** Niceness is a weight, not a rank. Beside a round, `Place` and staging at nice 5, a serving thread is sure of only half of its core. At two thirds of the cores it needs nearly that | With two nodes at 67%, 293 matching calls failed in one second in which labels were first made during a round. Yielding was switched off just then. A run that yielded throughout had both cores full for 7 s there, and repeated no matching call | Long work yields its core, unless it has fallen short of its own share |
+| **3.** All of a round's bodies were decoded at once in the lane of `Place`, and ahead of it. They then waited for their turn in several times their size | At 79%, `Place` had a median of 5 ms and a p99 of 78 to 264. Batches were refused for lack of memory | They are decoded in the batches' own lane, when their turn comes |
+
+The first runs that showed the failures were not profiled, so we do not know which of these they met.
+
+### Yielding
+
+`let_calls_in` had only made Linux look sooner whose turn it is. It now calls `sched_yield`, which on Linux 7.3 costs the thread the rest of its slice. A thread counts how far it has fallen short of the share that its niceness gives it beside one serving thread.
+At 250 ms it stops yielding until it has caught up. So a lasting overload divides the cores as before, after about a second, and staging cannot starve. Beside a thread that never slept, one that yielded got 0.98 s for the other's 4, and 0.23 s without that count.
+
+| Yielding off; on, in turns within one run | Matching p99, ms | p99.9 | A round's batches, median from their sending |
+|---|---|---|---|
+| Three nodes at 78% | 26.0; 17.9 | 46.6; 29.7 | 518; 614 |
+| Two nodes at 67% | 9.7; 5.9 | 18.2; 14.7 | 329; 348 |
+| Two nodes at 79% | 18.2; 7.8 | 43.4; 14.8 | 568; 545 |
+
+It gives way to any neighbour, and not only to calls. So batches and staging are slower beside other programs, down to the share that their niceness gave them. An older kernel was not tried. We expect a yield to gain less there.
+
+| Not chosen | Why |
+|---|---|
+| A greater niceness | It [starved rounds and `Place`](ranks-across-nodes.md#lower-priorities-did-not-help), and a thread cannot take it back |
+| Sleeping while a serving thread on the same core is in the middle of a turn | Not built. Every loop would have to mark its turns, and the core would idle for the rest of each sleep |
+| A lane of its own for `Place`, with more weight | Not built. A flood of `Place` would then take that weight from matching calls |
+| Small pages for the kept placings, or taking them at the start | Not built. The first leaves the faults with the calls, and the second costs every small node 64 MB |
+
+### Decoding in turn
+
+Two nodes got 3,400 single matching calls a second and as many in rounds, with remedies 1 and 2. Each column is one run of 30 s, and the first seems to have met more of the other programs.
+
+| | Decoded at once | In turn |
+|---|---|---|
+| The nodes' cores that were busy | 90% | 78% |
+| `Place` calls that failed, in the three windows | 38, 51, 29 | 0, 0, 0 |
+| Their p99, ms | None | 35, 12, 12 |
+| Calls of rounds that were refused | 2,600, 3,000, 3,200 | 0, 0, 0 |
+
+A batch that is only to be passed on now waits for its turn on the first node too. It then [goes by its age](batches-in-order.md) on the second, so it does not wait twice.
