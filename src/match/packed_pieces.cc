@@ -39,19 +39,21 @@ std::vector<Piece> PackedPieces::add_run(std::span<const Piece> run, size_t firs
       group = group_of(run.subspan(at, kGroupPieces));
       group.first_whole = whole.size();
     }
-    const std::optional<Packed> fitted = packed(run[at], first + at, group);
-    const auto number = static_cast<uint8_t>(whole.size() - group.first_whole);
-    pieces[first + at] = fitted.value_or(Packed{.segment = number, .next_count = Packed::kWhole});
-    if (!fitted) whole.push_back(run[at]);
+    if (pack_into(pieces[first + at], run[at], first + at, group)) continue;
+    pieces[first + at] = {.segment = static_cast<uint8_t>(whole.size() - group.first_whole),
+                          .next_count = Packed::kWhole};
+    whole.push_back(run[at]);
   }
   return whole;
 }
 
 PackedPieces::Group PackedPieces::group_of(std::span<const Piece> pieces) {
-  return {pieces[pieces.size() / 2].start, std::ranges::min_element(pieces, {}, &Piece::segment)->segment};
+  uint32_t first_segment = UINT32_MAX;
+  for (const Piece& piece : pieces) first_segment = std::min(first_segment, piece.segment.value);
+  return {pieces[pieces.size() / 2].start, SegmentId{first_segment}};
 }
 
-std::optional<PackedPieces::Packed> PackedPieces::packed(const Piece& piece, size_t number, const Group& group) {
+bool PackedPieces::pack_into(Packed& packed, const Piece& piece, size_t number, const Group& group) {
   const int64_t x = in_units(int64_t{piece.start.x} - group.origin.x, Packed::kPlaceUnit);
   const int64_t y = in_units(int64_t{piece.start.y} - group.origin.y, Packed::kPlaceUnit);
   const int64_t length =
@@ -61,24 +63,25 @@ std::optional<PackedPieces::Packed> PackedPieces::packed(const Piece& piece, siz
   if (!std::in_range<int16_t>(x) || !std::in_range<int16_t>(y) || !std::in_range<uint16_t>(length) ||
       !std::in_range<int16_t>(first_next) || segment >> Packed::kSegmentBits != 0 ||
       piece.next_count > Packed::kMostNext) {
-    return std::nullopt;
+    return false;
   }
   const auto part = [](int16_t value) {
     return std::min(static_cast<int32_t>(in_units(value, Packed::kDirectionUnit)), INT16_MAX / Packed::kDirectionUnit);
   };
-  return Packed{.x = static_cast<int16_t>(x),
-                .y = static_cast<int16_t>(y),
-                .free_flow = piece.free_flow.code,
-                .east = part(piece.east),
-                .north = part(piece.north),
-                .length = static_cast<uint16_t>(length),
-                .first_next = static_cast<int16_t>(first_next),
-                .turn_codes = static_cast<uint16_t>(piece.turn_codes),
-                .segment = static_cast<uint8_t>(segment),
-                .ends_segment = piece.ends_segment,
-                .next_count = piece.next_count,
-                .signal = piece.signal,
-                .road_class = static_cast<uint8_t>(piece.road_class)};
+  packed = {.x = static_cast<int16_t>(x),
+            .y = static_cast<int16_t>(y),
+            .free_flow = piece.free_flow.code,
+            .east = part(piece.east),
+            .north = part(piece.north),
+            .length = static_cast<uint16_t>(length),
+            .first_next = static_cast<int16_t>(first_next),
+            .turn_codes = static_cast<uint16_t>(piece.turn_codes),
+            .segment = static_cast<uint8_t>(segment),
+            .ends_segment = piece.ends_segment,
+            .next_count = piece.next_count,
+            .signal = piece.signal,
+            .road_class = static_cast<uint8_t>(piece.road_class)};
+  return true;
 }
 
 }  // namespace kestrel::match

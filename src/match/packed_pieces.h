@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -81,7 +80,8 @@ class PackedPieces {
   static_assert(sizeof(Packed) == 16);
 
   static Group group_of(std::span<const Piece> pieces);
-  static std::optional<Packed> packed(const Piece& piece, size_t number, const Group& group);
+  // Returns whether it fits.
+  static bool pack_into(Packed& packed, const Piece& piece, size_t number, const Group& group);
   // Returns those that do not fit.
   static std::vector<Piece> add_run(std::span<const Piece> run, size_t first, std::span<Packed> pieces,
                                     std::span<Group> groups);

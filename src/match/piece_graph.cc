@@ -19,19 +19,22 @@ constexpr size_t kMaxPointsSkipped = 32;
 
 bool is_original(const map::Map& map, SegmentId id) { return !map.segment(id).has(map::Segment::kCopy); }
 
-// Calls visit(junction, regions near it). Junctions in cell order mostly share their square with the one before.
+// Calls visit(junction, regions near it). Junctions in cell order keep coming back to the same few squares.
 template <typename Visit>
 void for_regions_near(const map::Map& map, RegionId region, Visit visit) {
   constexpr int kBits = map::RegionGrid::kSquareBits;
-  std::span<const RegionId> near;
-  Coordinate last_square{INT32_MAX, 0};
+  constexpr uint32_t kAcross = 16;
+  struct Known {
+    Coordinate square{INT32_MAX, 0};
+    std::span<const RegionId> near;
+  };
+  std::array<Known, kAcross * kAcross> recent;
   for (const JunctionId junction : map.region(region).junctions) {
-    const Coordinate place = map.junction(junction);
-    if (const Coordinate square{place.x >> kBits, place.y >> kBits}; square != last_square) {
-      near = map.region_grid().near(place);
-      last_square = square;
-    }
-    visit(junction, near);
+    const Coordinate place = map.junction(junction), square{place.x >> kBits, place.y >> kBits};
+    Known& known =
+        recent[static_cast<uint32_t>(square.y) % kAcross * kAcross + static_cast<uint32_t>(square.x) % kAcross];
+    if (known.square != square) known = {square, map.region_grid().near(place)};
+    visit(junction, known.near);
   }
 }
 
@@ -45,8 +48,9 @@ bool is_straight(const map::SegmentPoints& points, size_t first, size_t last, co
   return true;
 }
 
-// The longest straight piece from point `at`, which moves to its end.
-Piece cut_piece(const map::Map& map, SegmentId id, const map::SegmentPoints& points, size_t& at) {
+// Makes a blank piece the longest straight one from point `at`, which moves to its end. A piece that was made in parts
+// and then copied whole would stall.
+void cut_piece(const map::Map& map, SegmentId id, const map::SegmentPoints& points, size_t& at, Piece& piece) {
   const Frame frame{points[at], Frame::metres_per_x_at(points[at])};
   const size_t first = at++;
   while (at + 1 < points.size() && at - first < kMaxPointsSkipped && is_straight(points, first, at + 1, frame)) ++at;
@@ -54,30 +58,39 @@ Piece cut_piece(const map::Map& map, SegmentId id, const map::SegmentPoints& poi
   const Vec line = frame.to_metres(points[at]);
   const Vec direction = line.length() > 0 ? line * (1 / line.length()) : Vec{1, 0};
   const map::Segment& segment = map.segment(id);
-  return {.start = points[first],
-          .east = static_cast<int16_t>(direction.x * Piece::kDirectionScale),
-          .north = static_cast<int16_t>(direction.y * Piece::kDirectionScale),
-          .length_m = std::max(line.length(), 0.01F),
-          .segment = id,
-          .free_flow = segment.free_flow,
-          .road_class = segment.road_class,
-          .ends_segment = at + 1 == points.size(),
-          .signal = segment.has(map::Segment::kSignal)};
+  piece.start = points[first];
+  piece.east = static_cast<int16_t>(direction.x * Piece::kDirectionScale);
+  piece.north = static_cast<int16_t>(direction.y * Piece::kDirectionScale);
+  piece.length_m = std::max(line.length(), 0.01F);
+  piece.segment = id;
+  piece.free_flow = segment.free_flow;
+  piece.road_class = segment.road_class;
+  piece.ends_segment = at + 1 == points.size();
+  piece.signal = segment.has(map::Segment::kSignal);
 }
 
+// The code whose time is nearest. The times halfway between two codes are all multiples of kStepMs.
 uint32_t turn_code(uint32_t cost_ms) {
-  const auto& seconds = Piece::kTurnSeconds;
-  uint32_t code = 0;
-  while (code + 1 < Piece::kBanned && static_cast<float>(cost_ms) > (seconds[code] + seconds[code + 1]) * 500) ++code;
-  return code;
+  constexpr uint32_t kStepMs = 250;
+  static constexpr auto kCodes = [] {
+    const auto& seconds = Piece::kTurnSeconds;
+    std::array<uint8_t, static_cast<size_t>(1000 * Piece::kTurnSeconds[Piece::kBanned - 1]) / kStepMs> codes{};
+    for (uint32_t code = 0, steps = 0; steps < codes.size(); ++steps) {
+      if (code + 1 < Piece::kBanned && static_cast<float>(steps * kStepMs) > (seconds[code] + seconds[code + 1]) * 500)
+        ++code;
+      codes[steps] = code;
+    }
+    return codes;
+  }();
+  return kCodes[std::min<size_t>((cost_ms + kStepMs - 1) / kStepMs, kCodes.size() - 1)];
 }
 
 // Puts a segment's opening piece in its slot, and appends the rest.
 [[gnu::flatten]] void cut_segment(const map::Map& map, SegmentId id, size_t slot, auto& pieces) {
   const map::SegmentPoints points{map, id};
   for (size_t point = 0;; slot = pieces.size() - 1) {
-    pieces[slot] = cut_piece(map, id, points, point);
-    if (pieces[slot].ends_segment) return;
+    cut_piece(map, id, points, point, pieces[slot]);
+    if (point + 1 == points.size()) return;
     pieces[slot].first_next = PieceId{pieces.size()};
     pieces[slot].next_count = 1;
     pieces.emplace_back();
@@ -152,6 +165,7 @@ void PieceGraph::number_rim(std::span<const RimJunction> rim) {
 map::Layout PieceGraph::lay_out(const map::Map& map, RegionId region) {
   const IdRange<JunctionId> junctions = map.region(region).junctions;
   constexpr size_t kJunctionsPerRun = 4096;
+  constexpr size_t kUsualPiecesPerJunction = 6;
   std::vector<Run> runs(junctions.size() / kJunctionsPerRun + 2);
   std::set<JunctionId> rim;
   const auto cut_rim = [&] {
@@ -161,6 +175,7 @@ map::Layout PieceGraph::lay_out(const map::Map& map, RegionId region) {
   };
   const auto cut_run = [&](size_t run) {
     const size_t end = std::min<size_t>((run + 1) * kJunctionsPerRun, junctions.size());
+    runs[run].pieces.reserve(kUsualPiecesPerJunction * kJunctionsPerRun);
     for (size_t index = run * kJunctionsPerRun; index < end; ++index) runs[run].add(map, junctions[index]);
     runs[run].fill_group();
   };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <optional>
+#include <utility>
 
 namespace kestrel::overlay {
 namespace {
@@ -13,46 +13,77 @@ using LeafVector = boost::container::small_vector<T, 128>;
 // Numbers a leaf's junctions in the order of a breadth-first search from the middle one.
 LeafVector<int> flood_order(const map::Map& map, IdRange<JunctionId> junctions) {
   constexpr int kDry = -1;
-  LeafVector<int> order(junctions.size(), kDry);
-  LeafVector<JunctionId> wet;
-  const auto reach = [&](JunctionId id) {
-    if (!junctions.contains(id) || order[junctions.index_of(id)] != kDry) return;
-    order[junctions.index_of(id)] = static_cast<int>(wet.size());
-    wet.push_back(id);
+  // No branch depends on the roads. So there is a spare place at the end of both lists, and the junctions outside the
+  // leaf share that of the first.
+  const uint32_t size = junctions.size();
+  LeafVector<int> order(size + 1, kDry);
+  LeafVector<uint32_t> wet(size + 1);
+  order[size] = 0;
+  uint32_t count = 0;
+  const auto reach = [&](uint32_t index) {
+    const int is_dry = order[index] == kDry ? 1 : 0;
+    order[index] += is_dry * (static_cast<int>(count) - kDry);
+    wet[count] = index;
+    count += is_dry;
   };
-  size_t next = 0;
-  for (size_t start = 0; start < junctions.size(); ++start) {
-    reach(junctions[(start + junctions.size() / 2) % junctions.size()]);
-    for (; next < wet.size(); ++next) {
-      for (const SegmentId id : map.leaving(wet[next])) reach(map.segment(id).head);
+  for (uint32_t start = 0, next = 0; count < size; ++start) {
+    reach((start + size / 2) % size);
+    for (; next < count; ++next) {
+      for (const SegmentId id : map.leaving(junctions[wet[next]]))
+        reach(std::min(map.segment(id).head.value - junctions.first.value, size));
     }
   }
   return order;
 }
 
-// Adds a turn to a fork, if it fits.
-bool add_turn(Fork& fork, uint32_t to, uint32_t cost_ms) {
-  const uint32_t way = to - fork.first_to, extra_ms = cost_ms - fork.base * Fork::kBaseMs;
-  if (way >= Fork::kWays || extra_ms >= Fork::kBanned || fork.extra_ms[way] != Fork::kBanned) return false;
-  fork.extra_ms[way] = extra_ms;
-  return true;
-}
+// A fork that is being made. Its ways are one word, since a Fork that is written in parts and read whole stalls.
+struct ForkDraft {
+  static constexpr uint64_t kNoWays = UINT64_MAX;
+  static constexpr uint32_t kWayBits = 16;
+  static_assert(Fork::kWays * kWayBits == 64 && Fork::kBanned == UINT16_MAX);
 
-// A segment's last turn, such as its U-turn, often leads onto an earlier segment than the others do. Moves the only
-// turn of `last` to the front of the fork before it, if it fits.
-bool add_late_way(Fork& fork, const Fork& last) {
-  const uint32_t shift = fork.first_to - last.first_to;
-  const auto is_free = [](const Fork& of, size_t last_ways) {
-    return std::ranges::all_of(std::span{of.extra_ms}.last(last_ways), [](uint16_t ms) { return ms == Fork::kBanned; });
-  };
-  if (shift == 0 || shift >= Fork::kWays || last.base != fork.base) return false;
-  if (!is_free(fork, shift) || !is_free(last, Fork::kWays - 1)) return false;
-  Fork both = last;
-  std::copy_n(fork.extra_ms.begin(), Fork::kWays - shift, both.extra_ms.begin() + shift);
-  both.has_late_way = 1;
-  fork = both;
-  return true;
-}
+  static ForkDraft of(uint32_t to, uint32_t cost_ms) {
+    ForkDraft fork{.base = cost_ms < Fork::kBanned ? 0 : cost_ms / Fork::kBaseMs, .first_to = to};
+    fork.add_turn(to, cost_ms);
+    return fork;
+  }
+  bool is_empty() const { return ways == kNoWays; }
+  uint16_t extra_ms(uint32_t way) const { return static_cast<uint16_t>(ways >> way * kWayBits); }
+  void ban(uint32_t way) { ways |= uint64_t{Fork::kBanned} << way * kWayBits; }
+
+  // Returns whether it fits.
+  bool add_turn(uint32_t to, uint32_t cost_ms) {
+    const uint32_t way = to - first_to, ms = cost_ms - base * Fork::kBaseMs;
+    if (way >= Fork::kWays || ms >= Fork::kBanned || extra_ms(way) != Fork::kBanned) return false;
+    ways ^= uint64_t{Fork::kBanned ^ ms} << way * kWayBits;
+    return true;
+  }
+
+  // A segment's last turn, such as its U-turn, often leads onto an earlier segment than the others do. Moves the only
+  // turn of `last` to the front of this fork, if it fits.
+  bool add_late_way(const ForkDraft& last) {
+    const uint32_t shift = first_to - last.first_to;
+    if (shift == 0 || shift >= Fork::kWays || last.base != base) return false;
+    if (~ways >> (Fork::kWays - shift) * kWayBits != 0 || ~last.ways >> kWayBits != 0) return false;
+    ways = ~(~ways << shift * kWayBits) & last.ways;
+    first_to = last.first_to;
+    has_late_way = true;
+    return true;
+  }
+
+  Fork leading_from(size_t vertex) const {
+    return {.extra_ms = {extra_ms(0), extra_ms(1), extra_ms(2), extra_ms(3)},
+            .base = static_cast<uint16_t>(base),
+            .has_late_way = has_late_way,
+            .from = static_cast<uint16_t>(vertex),
+            .first_to = static_cast<uint16_t>(first_to)};
+  }
+
+  uint64_t ways = kNoWays;
+  uint32_t base = 0;
+  uint32_t first_to = 0;
+  bool has_late_way = false;
+};
 
 }  // namespace
 
@@ -78,34 +109,30 @@ void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
   const SegmentId id = vertex < segments_.size() ? segments_[vertex] : entries_[vertex - segments_.size()];
   if (!junctions_.contains(map_.segment(id).head)) return;
   // Turns are grouped before any is banned, so that no closure takes a map past the limit on forks.
-  const auto use_unbanned = [&](Fork fork) {
+  const auto use_unbanned = [&](ForkDraft fork) {
     for (uint32_t way = 0; way < Fork::kWays && !changes_.banned.empty(); ++way) {
       const map::TurnKey turn{SegmentId{segments_.first.value + fork.first_to + way}, id};
-      if (std::ranges::binary_search(changes_.banned, turn)) fork.extra_ms[way] = Fork::kBanned;
+      if (std::ranges::binary_search(changes_.banned, turn)) fork.ban(way);
     }
-    if (fork.extra_ms != Fork{}.extra_ms) use(fork);
+    if (!fork.is_empty()) use(fork.leading_from(vertex));
   };
-  std::optional<Fork> before, fork;
+  ForkDraft before, fork;
   const auto take = [&](const map::Turn& turn) {
     const uint32_t to = segments_.index_of(turn.to);
-    if (fork && add_turn(*fork, to, turn.cost_ms)) return;
-    if (before) use_unbanned(*before);
-    before = fork;
-    fork = {.base = static_cast<uint16_t>(turn.cost_ms < Fork::kBanned ? 0 : turn.cost_ms / Fork::kBaseMs),
-            .from = static_cast<uint16_t>(vertex),
-            .first_to = static_cast<uint16_t>(to)};
-    add_turn(*fork, to, turn.cost_ms);
+    if (!fork.is_empty() && fork.add_turn(to, turn.cost_ms)) return;
+    use_unbanned(before);
+    before = std::exchange(fork, ForkDraft::of(to, turn.cost_ms));
   };
   for (const map::Turn& turn : map_.turns(id)) take(turn);
   for (const auto [to, from] : changes_.added) {
     if (from == id) take({to, map::turn_cost_ms(map_, from, to).value()});
   }
-  if (before && add_late_way(*before, *fork)) fork.reset();
-  if (before) use_unbanned(*before);
-  if (fork) use_unbanned(*fork);
+  if (!before.is_empty() && before.add_late_way(fork)) fork = {};
+  use_unbanned(before);
+  use_unbanned(fork);
 }
 
-LeafForks::Counts LeafForks::count() const {
+[[gnu::flatten]] LeafForks::Counts LeafForks::count() const {
   Counts counts;
   for (size_t vertex = 0; vertex < vertices(); ++vertex) {
     size_t own = 0;
@@ -124,7 +151,7 @@ void LeafForks::count_into(Cell& leaf) const {
   leaf.swept_forks = counts.swept;
 }
 
-void LeafForks::write(Fork* forks, uint16_t* sweep_order) const {
+[[gnu::flatten]] void LeafForks::write(Fork* forks, uint16_t* sweep_order) const {
   const LeafVector<int> order = flood_order(map_, junctions_);
   LeafVector<int32_t> sweep;  // A key for the order in the high half, and a fork in the low.
   size_t next_spare = vertices();

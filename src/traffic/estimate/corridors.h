@@ -112,8 +112,9 @@ class Corridors {
   };
 
   Corridors(IdRange<SegmentId> own, const map::Layout& layout);
-  static std::optional<Packed> packed(uint32_t index, const Link& link, std::span<const uint32_t> side_roads,
-                                      uint32_t length_cm);
+  // Returns whether it fits.
+  static bool pack_into(Packed& packed, uint32_t index, const Link& link, std::span<const uint32_t> side_roads,
+                        uint32_t length_cm);
 
   WatchedSegments segments_;
   map::SharedArray<Packed> links_;

@@ -1,7 +1,7 @@
 #include "traffic/estimate/zones.h"
 
+#include <algorithm>
 #include <cmath>
-#include <set>
 #include <utility>
 
 #include "base/hot_path.h"
@@ -54,9 +54,13 @@ Zones::Paces shrink(const std::array<Tally, kRoadGroups>& evidence, const Zones:
 }
 
 std::vector<Square> squares_of(const map::Map& map, const map::Cell& cell) {
-  std::set<Square> squares;
-  for (const JunctionId junction : cell.junctions) squares.insert(Square::at(map.junction(junction)));
-  return {squares.begin(), squares.end()};
+  std::vector<Square> squares;
+  for (const JunctionId junction : cell.junctions) {
+    const Square square = Square::at(map.junction(junction));
+    if (std::ranges::count(squares, square) == 0) squares.push_back(square);
+  }
+  std::ranges::sort(squares);
+  return squares;
 }
 
 double across_m(const map::Map& map, const map::Cell& cell) {
@@ -129,21 +133,29 @@ void Zones::list_starts(uint32_t segments) {
 }
 
 void Zones::link_patches() {
+  struct Placed {
+    PatchPlace at;
+    Coordinate centre;
+    uint32_t index = 0;
+  };
+  std::vector<Placed> all;
+  all.reserve(patches_.size());
+  for (const auto& [at, index] : patch_at_) all.push_back({at, patches_[index].centre, index});
   const int rows = static_cast<int>(kFurthestM / kMetresPerUnit / (1 << kPatchBits)) + 1;
-  for (const auto& [at, index] : patch_at_) {
-    Patch& patch = patches_[index];
-    const int columns = static_cast<int>(rows / std::max(std::cos(patch.centre.lat() * kRadiansPerDegree), 0.1));
-    const Plane plane{patch.centre};
+  std::vector<Patch::Neighbour> near;
+  for (const auto& [at, centre, index] : all) {
+    const int columns = static_cast<int>(rows / std::max(std::cos(centre.lat() * kRadiansPerDegree), 0.1));
+    const Plane plane{centre};
+    near.clear();
     for (int row = at.first - rows; row <= at.first + rows; ++row) {
-      const auto end = patch_at_.upper_bound({row, at.second + columns});
-      for (auto other = patch_at_.lower_bound({row, at.second - columns}); other != end; ++other) {
-        const Metres away = plane.to_metres(patches_[other->second].centre);
-        const double apart_m = std::hypot(away.east, away.north);
-        if (apart_m > kFurthestM) continue;
-        patch.neighbours.push_back({other->second, static_cast<float>(std::exp(-apart_m / kReachM))});
+      auto other = std::ranges::lower_bound(all, PatchPlace{row, at.second - columns}, {}, &Placed::at);
+      for (; other != all.end() && other->at <= PatchPlace{row, at.second + columns}; ++other) {
+        const Metres away = plane.to_metres(other->centre);
+        const double apart_m = std::sqrt(away.east * away.east + away.north * away.north);
+        if (apart_m <= kFurthestM) near.push_back({other->index, static_cast<float>(std::exp(-apart_m / kReachM))});
       }
     }
-    patch.neighbours.shrink_to_fit();
+    patches_[index].neighbours = near;
   }
 }
 
