@@ -62,8 +62,8 @@ struct SquareCensus {
 
 // A time for which a fix shows that its driver was under way, and which no other fix has shown.
 struct UnderWay {
-  int64_t lasted_ms : 24 = 0;
-  int64_t ended_after_fix_ms : 31 = 0;
+  int32_t lasted_ms = 0;
+  int32_t ended_after_fix_ms = 0;
 };
 
 // A census is indexed by the squares' keys.

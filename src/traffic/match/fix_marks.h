@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/stamp.h"
 #include "traffic/fix.h"
 #include "traffic/track_summary.h"
@@ -20,6 +21,10 @@ class FixMarks {
   // Call it for a fix that is later than `seen_unix_ms`, the latest before it.
   void note_new(const Fix& fix, int64_t seen_unix_ms) {
     if (fix.unix_ms / kPeriodMs != seen_unix_ms / kPeriodMs) mark(fix, seen_unix_ms);
+  }
+  // Starts to load what that call would write.
+  void load_ahead(int64_t unix_ms, int64_t seen_unix_ms) const {
+    if (unix_ms / kPeriodMs != seen_unix_ms / kPeriodMs) prefetch(&marks_[slot_of(unix_ms)]);
   }
   // Call it for each other fix, in order. Once the clock is seen to have been put back, it gives the least by which.
   std::optional<int64_t> put_back_ms(const Fix& fix, Stamp received, int64_t seen_unix_ms);

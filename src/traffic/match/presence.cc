@@ -15,7 +15,7 @@ constexpr int64_t kTickMs = SquareCensus::kTickS * 1000;
 Presence::Presence(int64_t seen_unix_ms)
     : heard_(~Ticks{}), counted_(~Ticks{}), newest_(static_cast<int32_t>(seen_unix_ms / kTickMs)) {}
 
-UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on) {
+[[gnu::flatten]] UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on) {
   silent_from_unix_ms_ = received_unix_ms + std::max<int64_t>(received_unix_ms - fix_unix_ms, 0);
   const int64_t tick = fix_unix_ms / kTickMs;
   if (tick > newest_) {
@@ -31,7 +31,7 @@ UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t le
   int64_t until = tick;
   while (from > earliest && mark(counted_, from)) --from;
   while (until < latest && mark(counted_, until + 1)) ++until;
-  return {(until - from) * kTickMs, until * kTickMs - fix_unix_ms};
+  return {static_cast<int32_t>((until - from) * kTickMs), static_cast<int32_t>(until * kTickMs - fix_unix_ms)};
 }
 
 bool Presence::mark(Ticks& ticks, int64_t tick) const {

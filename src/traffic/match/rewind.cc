@@ -16,7 +16,8 @@ int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
 
 }  // namespace
 
-Worth Rewind::follow(Matcher& matcher, Track& track, const Fix& fix, bool leaves_gap, Moment received, Stamp now) {
+[[gnu::flatten]] Worth Rewind::follow(Matcher& matcher, Track& track, const Fix& fix, bool leaves_gap, Moment received,
+                                      Stamp now) {
   const bool starts = !track.is_on_road() || !track.has_recalled || !track.trace.reaches(fix.unix_ms);
   if (leaves_gap) {
     if (starts) *this = {};

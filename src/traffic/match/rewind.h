@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "traffic/match/matcher.h"
+#include "traffic/prefetch_all.h"
 
 namespace kestrel::traffic {
 
@@ -28,6 +29,12 @@ class Rewind {
   void follow_again(Matcher& matcher, Track& track, Moment received, Stamp now);
   // Whether no late fix can reach its latest gap any more.
   bool is_over() const { return fixes_.empty() || fixes_.back().fix.unix_ms - gap_until_unix_ms_ > kReachMs; }
+  // Starts to load what the next `follow` reads and writes.
+  void load_ahead() const {
+    prefetch_all(fixes_.back(), 2);
+    prefetch(reported_.data() + reported_.size());
+    if (!saved_.empty()) prefetch(&saved_.front().times);
+  }
 
   void serialize(auto& serializer) {
     serializer(saved_, fixes_, reported_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_);

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "traffic/prefetch_all.h"
+#include "base/hot_path.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -36,6 +36,13 @@ bool leaps_ahead(const Shard::Queued& one, int64_t before_unix_ms, int64_t lead_
          before_unix_ms != 0 && one.fix.unix_ms - before_unix_ms >= kOnTimeMs;
 }
 
+void serialize_rewind(Serializer& serializer, std::unique_ptr<Rewind>& rewind) {
+  bool is_kept = rewind && !serializer.is_for_disk();
+  serializer(is_kept);
+  if (serializer.is_loading()) rewind = is_kept ? std::make_unique<Rewind>() : nullptr;
+  if (is_kept) serializer(*rewind);
+}
+
 }  // namespace
 
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
@@ -59,7 +66,7 @@ std::vector<Senders::Report> Shard::report_senders() {
   return reports;
 }
 
-void Shard::advance(Stamp now, const Senders& senders) {
+KESTREL_HOT_PATH void Shard::advance(Stamp now, const Senders& senders) {
   if (queue_.empty()) return;
   if (jobs_.empty()) plan_jobs();
   matcher_.start_step();
@@ -70,7 +77,7 @@ void Shard::advance(Stamp now, const Senders& senders) {
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
     const int64_t upload_unix_ms = queue_[jobs_[last].queued].fix.unix_ms;
-    if (is_from_idle_phone(one.fix, track)) {
+    if (may_have_two_phones(one.fix, track) && is_from_idle_phone(one.fix, track)) {
       one.worth = leave_out();
     } else if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
       ledgers_[track].add(one.fix, false);
@@ -83,10 +90,13 @@ void Shard::advance(Stamp now, const Senders& senders) {
   jobs_.clear();
 }
 
-bool Shard::is_from_idle_phone(const Fix& fix, uint32_t track) {
+bool Shard::may_have_two_phones(const Fix& fix, uint32_t track) const {
   const LastSent& last = ledgers_[track].last();
-  if (!has_two_phones_[track] && (!TwoPhones::is_leap(last.place, last.unix_ms, fix) || last.place == Coordinate{}))
-    return false;
+  return has_two_phones_[track] || (TwoPhones::is_leap(last.place, last.unix_ms, fix) && last.place != Coordinate{});
+}
+
+[[gnu::noinline]] bool Shard::is_from_idle_phone(const Fix& fix, uint32_t track) {
+  const LastSent& last = ledgers_[track].last();
   const Track& followed = tracks_[track];
   const bool has_driven = followed.holds.has_driven() && followed.unix_ms() == last.unix_ms;
   const auto phones =
@@ -100,19 +110,26 @@ bool Shard::is_from_idle_phone(const Fix& fix, uint32_t track) {
 FixLedger::Verdict Shard::judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders) {
   const Fix& fix = one.fix;
   if (!has_recalled_[track] && one.use != Use::kTracksOnly) recall(track);
-  // Most fixes are not early at all, which saves looking up the lead.
-  if (leaps_ahead(one, ledgers_[track].last().unix_ms, 0) &&
-      leaps_ahead(one, ledgers_[track].last().unix_ms, matcher_.times_of(tracks_[track], one.use).lead_s) &&
-      !ledgers_[track].believes_leap(one.received.stamp)) {
-    return {FixLedger::Kind::kRestamped};
-  }
-  note_clock_put_back(one, track);
-  // A repeat by a clock that has since been put right seems to have a new time.
-  if (note_clock_put_right(one, track, upload_unix_ms)) return {FixLedger::Kind::kRestamped};
+  // Nearly all fixes are on time, are their drivers' latest, and come from clocks that have never been put back.
+  const int64_t sent_unix_ms = ledgers_[track].last().unix_ms;
+  const bool is_plain = fix.unix_ms > std::max(sent_unix_ms, tracks_[track].times.seen_unix_ms) &&
+                        !leaps_ahead(one, sent_unix_ms, 0) && !put_back_.contains(fix.driver);
+  if (is_plain) marks_[track].note_new(fix, sent_unix_ms);
+  if (!is_plain && check_clock(one, track, upload_unix_ms)) return {FixLedger::Kind::kRestamped};
   return ledgers_[track].add(fix, fix.sender != 0 && !fix.is_backfill && senders.was_frozen(fix.sender, one.taken()));
 }
 
-void Shard::recall(uint32_t track) {
+[[gnu::noinline]] bool Shard::check_clock(const Queued& one, uint32_t track, int64_t upload_unix_ms) {
+  if (leaps_ahead(one, ledgers_[track].last().unix_ms, matcher_.times_of(tracks_[track], one.use).lead_s) &&
+      !ledgers_[track].believes_leap(one.received.stamp)) {
+    return true;
+  }
+  note_clock_put_back(one, track);
+  // A repeat by a clock that has since been put right seems to have a new time.
+  return note_clock_put_right(one, track, upload_unix_ms);
+}
+
+[[gnu::noinline]] void Shard::recall(uint32_t track) {
   has_recalled_[track] = true;
   const KnownDriver* const known = matcher_.parted(tracks_[track].driver);
   if (known != nullptr) marks_[track].take_up(known->track.rhythm, known->times.seen_unix_ms);
@@ -180,8 +197,7 @@ void Shard::turn_back(uint32_t track, const Fix& fix, int64_t lead_s) {
   matcher_.turn_back(tracks_[track], fix, lead_s);
   presences_[track].reset();
   ledgers_[track] = FixLedger{matcher_.parted(fix.driver)->times.seen_unix_ms};
-  rewinds_.erase(fix.driver);
-  has_rewind_[track] = false;
+  rewinds_[track].reset();
   rewind_due_.reset();
 }
 
@@ -201,7 +217,7 @@ void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int6
   times.note_lateness(static_cast<float>(received.unix_ms - upload_unix_ms) * 1e-3F);
   const bool is_late = fix.unix_ms <= times.seen_unix_ms;
   if (!is_late && rewind_due_) follow_again(track, now);
-  const uint32_t followed = is_late && !can_rewind(fix, verdict.gap) ? spare_track_for(fix, use) : track;
+  const uint32_t followed = is_late && !can_rewind(fix, verdict.gap, track) ? spare_track_for(fix, use) : track;
   const int64_t leg_ms = is_late && followed == track ? 0 : fix.unix_ms - tracks_[followed].unix_ms();
   tracks_[followed].times.lead_s = times.lead_s;
   worth = followed != track ? matcher_.follow(tracks_[followed], fix, received, use, now)
@@ -216,43 +232,42 @@ void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int6
   std::optional<Presence>& presence = presences_[track];
   const int64_t lead_ms = int64_t{1000} * times.lead_s;
   if (!presence) presence.emplace(times.seen_unix_ms);
-  under_way = presence->add(fix.unix_ms, received.unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
-                            fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
+  const UnderWay added = presence->add(fix.unix_ms, received.unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
+                                       fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
   if (followed != track && follow_later_fixes(tracks_[followed], one, now)) worth = Worth::kFollowed;
-  under_way.ended_after_fix_ms -= lead_ms;
+  under_way = {added.lasted_ms, static_cast<int32_t>(added.ended_after_fix_ms - lead_ms)};
   lead_s = static_cast<int16_t>(times.lead_s);
 }
 
 Worth Shard::follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now) {
   const Fix& fix = one.fix;
-  if (one.use == Use::kTracksOnly || !(leaves_gap || has_rewind_[track]))
+  std::unique_ptr<Rewind>& rewind = rewinds_[track];
+  if (one.use == Use::kTracksOnly || !(leaves_gap || rewind))
     return matcher_.follow(tracks_[track], fix, one.received, one.use, now);
-  Rewind& rewind = rewinds_[fix.driver];
-  const Worth worth = rewind.follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
-  has_rewind_[track] = !rewind.is_over();
-  if (!has_rewind_[track]) rewinds_.erase(fix.driver);
+  if (!rewind) rewind = std::make_unique<Rewind>();
+  const Worth worth = rewind->follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
+  if (rewind->is_over()) rewind.reset();
   return worth;
 }
 
-bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap) const {
-  const auto found = rewinds_.find(fix.driver);
-  return found != rewinds_.end() && found->second.reaches(fix.unix_ms, gap.from_unix_ms);
+bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const {
+  return rewinds_[track] && rewinds_[track]->reaches(fix.unix_ms, gap.from_unix_ms);
 }
 
-Worth Shard::put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track) {
-  if (gap.length_ms() <= FixLedger::kLeastGapMs || !rewinds_.at(one.fix.driver).add_late(one.fix)) return leave_out();
+[[gnu::noinline]] Worth Shard::put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track) {
+  if (gap.length_ms() <= FixLedger::kLeastGapMs || !rewinds_[track]->add_late(one.fix)) return leave_out();
   rewind_due_ = one.received;
   return tracks_[track].has_driven_from(one.fix.place) ? Worth::kFollowed : Worth::kStill;
 }
 
-void Shard::follow_again(uint32_t track, Stamp now) {
-  rewinds_.at(tracks_[track].driver).follow_again(matcher_, tracks_[track], *std::exchange(rewind_due_, {}), now);
+[[gnu::noinline]] void Shard::follow_again(uint32_t track, Stamp now) {
+  rewinds_[track]->follow_again(matcher_, tracks_[track], *std::exchange(rewind_due_, {}), now);
   is_halting_[track] = tracks_[track].is_halting;
 }
 
 // Fixes that come one by one, newest first, each start a track. The oldest of those takes the others in order of time.
 // Returns whether its car was under way.
-bool Shard::follow_later_fixes(Track& oldest, const Queued& one, Stamp now) {
+[[gnu::noinline]] bool Shard::follow_later_fixes(Track& oldest, const Queued& one, Stamp now) {
   const DriverHash spare = (oldest.driver ^ one.fix.driver) >> 32;
   std::array<Fix, kSpareTracks + 1> fixes;
   for (DriverHash number = 0; number <= spare; ++number) {
@@ -288,7 +303,7 @@ bool Shard::is_superseded(size_t job) const {
 }
 
 // Fixes that come too late for a Rewind are followed on the first spare track that has not got so far.
-uint32_t Shard::spare_track_for(const Fix& fix, Use use) {
+[[gnu::noinline]] uint32_t Shard::spare_track_for(const Fix& fix, Use use) {
   for (DriverHash spare = 1;; ++spare) {
     // Observations name a driver by the low 32 bits.
     const uint32_t track = find_or_add(fix.driver ^ spare << 32);
@@ -308,7 +323,10 @@ size_t Shard::slot_of(DriverHash driver) const {
 
 uint32_t Shard::find_or_add(DriverHash driver) {
   const size_t slot = slot_of(driver);
-  if (index_[slot] != 0) return (index_[slot] & kTrackMask) - 1;
+  return index_[slot] != 0 ? (index_[slot] & kTrackMask) - 1 : add_track(driver, slot);
+}
+
+[[gnu::noinline]] uint32_t Shard::add_track(DriverHash driver, size_t slot) {
   // A new owner meets all its drivers within seconds, so the array grows in large steps. Each move would touch fresh
   // memory, whereas room that is reserved and not used takes none.
   if (tracks_.size() == tracks_.capacity()) tracks_.reserve(8 * tracks_.size());
@@ -319,8 +337,9 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   marks_.emplace_back();
   ledgers_.reserve(tracks_.capacity());
   ledgers_.emplace_back();
+  rewinds_.reserve(tracks_.capacity());
+  rewinds_.emplace_back();
   has_recalled_.push_back(false);
-  has_rewind_.push_back(false);
   has_two_phones_.push_back(false);
   was_heard_.push_back(true);
   is_halting_.push_back(false);
@@ -330,14 +349,14 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   return tracks_.size() - 1;
 }
 
-void Shard::rebuild_index(size_t capacity) {
+[[gnu::noinline]] void Shard::rebuild_index(size_t capacity) {
   index_.assign(capacity, 0);
   for (size_t track = 0; track < tracks_.size(); ++track)
     index_[slot_of(tracks_[track].driver)] = tracks_[track].driver << kTrackBits | (track + 1);
 }
 
 // Orders the queue by track, which reads the tracks in the order in which they lie, and each track's fixes by time.
-void Shard::plan_jobs() {
+[[gnu::noinline, gnu::flatten]] void Shard::plan_jobs() {
   jobs_.resize(queue_.size());
   for (uint32_t i = 0; i < queue_.size(); ++i) {
     if (i + kGroup < queue_.size()) prefetch(&index_[home_of(queue_[i + kGroup].fix.driver)]);
@@ -388,15 +407,19 @@ void Shard::load_ahead(size_t job) const {
   }
   for (const Job& one : group(1)) {
     for (const match::Hypothesis& hypothesis : likely(one, SIZE_MAX)) graph_.load_ahead(hypothesis.spot.piece);
+    if (const auto& rewind = rewinds_[one.track]) rewind->load_ahead();
   }
   for (const Job& one : group(2)) {
     const auto all = tracks_[one.track].trace.hypotheses();
     if (all.size() > match::Hypotheses::static_capacity) prefetch_all(all[0], likely(one, SIZE_MAX).size());
+    if (const auto& rewind = rewinds_[one.track]) prefetch_all(*rewind);
+    marks_[one.track].load_ahead(queue_[one.queued].fix.unix_ms, ledgers_[one.track].last().unix_ms);
   }
   for (const Job& one : group(3)) {
     prefetch_all(tracks_[one.track]);
     prefetch_all(presences_[one.track]);
     prefetch_all(ledgers_[one.track]);
+    prefetch(&rewinds_[one.track]);
     prefetch_all(queue_[one.queued]);
   }
 }
@@ -459,19 +482,19 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
     decltype(departed_) remembered;
     std::ranges::copy_if(departed_, std::inserter(remembered, remembered.end()),
                          [this](const auto& one) { return matcher_.parted(one.first) != nullptr; });
-    decltype(rewinds_) none;
     decltype(two_phones_) no_phones;
     std::vector<bool> has_none(tracks_.size());
-    serializer(remembered, none, no_phones, has_none);
+    serializer(remembered, no_phones, has_none);
   } else {
-    serializer(departed_, rewinds_, two_phones_, has_two_phones_);
+    serializer(departed_, two_phones_, has_two_phones_);
   }
-  serializer(presences_, was_heard_, has_recalled_, has_rewind_, is_halting_, put_back_);
+  rewinds_.resize(tracks_.size());
+  for (std::unique_ptr<Rewind>& rewind : rewinds_) serialize_rewind(serializer, rewind);
+  serializer(presences_, was_heard_, has_recalled_, is_halting_, put_back_);
   if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
 void Shard::part_from(uint32_t track) {
-  rewinds_.erase(tracks_[track].driver);
   two_phones_.erase(tracks_[track].driver);
   // A spare track has no ledger.
   if (ledgers_[track].last().unix_ms == 0) return;
@@ -496,7 +519,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
       marks_[kept] = marks_[track];
       if (kept != track) ledgers_[kept] = std::move(ledgers_[track]);
       has_recalled_[kept] = has_recalled_[track];
-      has_rewind_[kept] = has_rewind_[track];
+      rewinds_[kept] = std::move(rewinds_[track]);
       has_two_phones_[kept] = has_two_phones_[track];
       is_halting_[kept] = is_halting_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
@@ -511,7 +534,8 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   presences_.resize(kept);
   marks_.resize(kept);
   ledgers_.resize(kept);
-  for (std::vector<bool>* flags : {&has_recalled_, &has_rewind_, &has_two_phones_, &is_halting_}) flags->resize(kept);
+  rewinds_.resize(kept);
+  for (std::vector<bool>* flags : {&has_recalled_, &has_two_phones_, &is_halting_}) flags->resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }

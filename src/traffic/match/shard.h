@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "traffic/match/rewind.h"
 #include "traffic/match/senders.h"
 #include "traffic/match/two_phones.h"
+#include "traffic/prefetch_all.h"
 
 namespace kestrel::traffic {
 
@@ -40,7 +42,14 @@ class Shard {
 
   Shard(const PieceGraph& graph, bool lists_matches);
 
-  void add(const Fix& fix, Moment received, Use use) { queue_.push_back({fix, received, use}); }
+  void add(const Fix& fix, Moment received, Use use) {
+    constexpr size_t kAhead = 4;
+    if (queue_.size() + kAhead < queue_.capacity()) prefetch_all(queue_.data()[queue_.size() + kAhead]);
+    Queued& one = queue_.emplace_back();
+    one.fix = fix;
+    one.received = received;
+    one.use = use;
+  }
   // Matches the queued fixes. They stay until the queue is cleared.
   void advance(Stamp now, const Senders& senders = {});
   // What the queued fixes show of their named senders. Call it just before `advance`, or not at all.
@@ -84,16 +93,20 @@ class Shard {
   // The slot of the index that has the driver, or else the free one where it belongs.
   size_t slot_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
+  uint32_t add_track(DriverHash driver, size_t slot);
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
+  bool may_have_two_phones(const Fix& fix, uint32_t track) const;
   bool is_from_idle_phone(const Fix& fix, uint32_t track);
   // Decides whether a fix is new. Nothing else does.
   FixLedger::Verdict judge(const Queued& one, uint32_t track, int64_t upload_unix_ms, const Senders& senders);
+  // The part of that for a fix that is early or is not its driver's latest. Returns whether it has been restamped.
+  bool check_clock(const Queued& one, uint32_t track, int64_t upload_unix_ms);
   // Gives a new track's ledger and marks what is known of its driver from before.
   void recall(uint32_t track);
   void follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int64_t upload_unix_ms, Stamp now);
   Worth follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now);
-  bool can_rewind(const Fix& fix, FixLedger::Gap gap) const;
+  bool can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const;
   // Gives a late fix to its driver's Rewind, which `follow_again` then runs.
   Worth put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track);
   void follow_again(uint32_t track, Stamp now);
@@ -128,13 +141,13 @@ class Shard {
   HugeVector<std::optional<Presence>> presences_;
   HugeVector<FixMarks> marks_;
   HugeVector<FixLedger> ledgers_;
+  // Most are null.
+  HugeVector<std::unique_ptr<Rewind>> rewinds_;
   std::vector<bool> has_recalled_;
-  std::vector<bool> has_rewind_;
   std::vector<bool> has_two_phones_;
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
-  std::unordered_map<DriverHash, Rewind> rewinds_;
   // A disk gets none of these, as they hold old places.
   std::unordered_map<DriverHash, TwoPhones> two_phones_;
   // These are the ledgers of the drivers who have no track. A disk gets only those that the matcher remembers too.
