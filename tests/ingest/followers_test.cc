@@ -421,6 +421,35 @@ TEST_P(Followers, AMoveWaitsForTheCopyOfAnOwnerThatIsBusy) {
   expect_all_to_be_copied_to(heir, regions);
 }
 
+TEST_P(Followers, AnOwnerMakesNoCopyThatNobodyWaitsForAnyMore) {
+  Machine& owner = *cluster_.traffic[0];
+  other_than(owner).kill();
+  cluster_.assign({&owner});
+  world_.run_for(30s);
+  const std::shared_ptr<Tracker> tracker = tracker_on(owner, 0);
+  ASSERT_NE(tracker, nullptr);
+  // A tracker records its steps only once it has been copied.
+  const auto has_been_copied = [&] {
+    tracker->expect({});
+    return !tracker->take_recorded().empty();
+  };
+  pb::FollowRequest request;
+  request.set_map(map().id());
+  request.set_state_format(state_format_for({}));
+  request.set_to_own(true);
+  cluster_.jobs[&owner].delay = 2s;
+  for (int call = 0; call < 40; ++call) {
+    net::call(*cluster_.query, owner.url(), kFollow, request, 1500ms, [](const Result<pb::FollowReply>&) {});
+    world_.run_for(500ms);
+  }
+  world_.run_for(2s);
+  cluster_.jobs[&owner].delay = 0s;
+  world_.run_for(10s);
+  EXPECT_FALSE(has_been_copied());
+  EXPECT_TRUE(cluster_.call(owner, kFollow, request));
+  EXPECT_TRUE(has_been_copied());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Followers, testing::ValuesIn(simulation::seeds(3)));
 
 }  // namespace

@@ -18,12 +18,16 @@ constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
 // This counts from the end of that replay.
 constexpr Duration kFirstNewsWithin = 5s;
+// After a restart, so much of the feed has two fixes of most drivers, which date their places.
+constexpr Duration kFeedToDate = 8s;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
 // How long an owner of the next map puts off its start for the blobs of the weeks that it inherits.
 constexpr Duration kWeekPatience = 15s;
 constexpr Duration kWeekPause = 500ms;
 constexpr uint64_t kFewFixes = 5'000;
+// What a starting owner may read ahead. That is over a minute of a platform's probes, and a tenth of an owner's memory.
+constexpr size_t kReplayBytesPerSegment = 24;
 
 template <typename T>
 net::Task<> fulfil(net::Task<T> task, net::Future<T> done) {
@@ -86,6 +90,7 @@ bool Owner::can_go_on(const SealCall& call) {
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
+  is_undated_ = call.request().undated();
   reader_->select(call.request().selection());
   log_.set_present(call.request(), call.exchange().arrived());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
@@ -136,8 +141,10 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
     const ScopeExit charge{[&, began = clock()] { *busy_s += to_seconds(clock() - began); }};
     return job();
   };
-  const bool is_live = has_sealed_ && !has_backlog_;
-  const bool is_new = scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
+  // An undated region's answers are degraded until it has sealed. So it yields to no region that has, and that seal
+  // waits behind no other's replay.
+  const bool is_live = has_sealed_ ? !has_backlog_ : is_undated_ && sealing_;
+  const bool is_new = is_undated_ || scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
   const Workers::Pace behind = Workers::pace_at(scope_.now() - complete_as_of_.value_or(started_));
   using enum Workers::Pace;
   const Workers::Pace pace = is_live ? kLive : is_new ? kStarting : behind;
@@ -211,9 +218,11 @@ net::Task<std::shared_ptr<Tracker>> Owner::take_copy(const snapshot::pb::SealReq
 
 // Matching stops while the state is copied in memory, and not while that is packed and sent.
 net::Task<> Owner::give_copy() {
-  auto job = [tracker = tracker_] {
+  // On a busy node, the job may wait for its turn for longer than the caller does.
+  auto job = [&loop = shop_.loop, tracker = tracker_, wanted_until = log_.copy_wanted_until()]() -> Result<> {
+    if (loop.now() >= wanted_until) return error(Code::kDeadlineExceeded, "the node that asked has stopped waiting");
     tracker->record_copy();
-    return Result<>{};
+    return {};
   };
   const Instant paused = scope_.now();
   const Result<> made = co_await shop_.workers.run(shop_.loop, std::move(job));
@@ -281,9 +290,19 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, tr
     if (update.expected) succession.expected = std::move(*update.expected);
     return succession.start(*sealer);
   };
-  tracker_ = co_await work(std::move(job));
+  const auto starting = work(std::move(job));
+  // The store scans all regions' probes for each call. Regions that start together share those calls only if they read
+  // now, as each is then restored and matched in its own time.
+  Result<> going;
+  while (going && !starting.ready() && can_read_ahead()) going = co_await reader_->read(true);
+  tracker_ = co_await starting;
   restored_ = replayed_ = scope_.now();
-  co_return co_await reader_->read(can_seal());
+  if (!going) co_return going;
+  co_return co_await reader_->read(can_seal() || can_read_ahead());
+}
+
+bool Owner::can_read_ahead() const {
+  return reader_->can_read_ahead(has_sealed_ ? 0 : kReplayBytesPerSegment * map_.region(region_).segments.size());
 }
 
 // A later checkpoint has all of the trimmed probes, so this is only for the newest.
@@ -320,7 +339,7 @@ net::Task<Result<>> Owner::match_next() {
         const size_t fixes = tracker->take(reads, now);
         return std::pair<size_t, Duration>{fixes, loop.now() - started};
       });
-  while (going && !matching.ready() && reader_->can_read_ahead()) going = co_await reader_->read(true);
+  while (going && !matching.ready() && can_read_ahead()) going = co_await reader_->read(true);
   const auto [fixes, took] = co_await matching;
   last_slice_took_ = scope_.now() - *std::exchange(slice_began_, std::nullopt);
   slice_.learn(taken, took);
@@ -347,7 +366,8 @@ bool Owner::can_seal() const {
   // A seal that only repeats the last owner's would take time from one that makes answers younger. After
   // a restart, only the newest batches do that.
   const snapshot::pb::SealRequest& request = waiting_->request();
-  const bool has_news = (complete_as_of_ && (has_sealed_ || !request.undated())) ||
+  const bool has_news = (complete_as_of_ && (has_sealed_ || !is_undated_)) ||
+                        complete_as_of_ >= started_ + kFeedToDate ||
                         !std::ranges::equal(request.overrides(), request.previous().overrides());
   if (!has_news && reader_->behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
   // The leader asks a new owner again at once, but each seal puts off the one that will be complete.
@@ -360,7 +380,8 @@ bool Owner::can_seal() const {
   return tracker_->covered().covers(store::Coverage{request.at_least()});
 }
 
-// Matching stops only for the draft. The rest, which takes several times as long, goes on beside it.
+// Matching stops only for the draft. The rest, which takes several times as long, goes on beside it. But after a
+// restart all regions lack cores, and none needs more probes as much as it needs its first seal.
 net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
@@ -376,7 +397,9 @@ net::Task<> Owner::start_seal() {
   };
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
   log_.add(tracker_->take_recorded());
-  scope_.spawn(finish_seal(std::move(call), std::move(made.first), std::move(made.second)));
+  net::Task<> finishing = finish_seal(std::move(call), std::move(made.first), std::move(made.second));
+  if (is_undated_ && !has_sealed_) co_return co_await finishing;
+  scope_.spawn(std::move(finishing));
 }
 
 net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {

@@ -82,6 +82,7 @@ class Owner {
   net::Task<Result<>> bridge_gap(Succession& succession);
   net::Task<Result<>> match_next();
   void break_off(const Error& why);
+  bool can_read_ahead() const;
   bool can_seal() const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
@@ -119,6 +120,8 @@ class Owner {
   StepLog log_{shop_.loop, shop_.workers};
 
   std::optional<SealCall> waiting_;
+  // Whether the last request said that the region has not been complete since every node restarted.
+  bool is_undated_ = false;
   Duration hold_{};
   Instant asked_;
   Instant answered_;

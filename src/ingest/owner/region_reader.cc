@@ -10,8 +10,10 @@ namespace {
 
 // A read spans under a second of the mission's probes, however few are the region's. On a busy node a region may get
 // its turn less often than that, so a turn takes several reads; but not so many fixes that others wait long.
-constexpr size_t kMaxQueuedReads = 12;
-constexpr size_t kMaxQueuedBytes = size_t{2} << 20;
+constexpr size_t kReadsInTurn = 12;
+constexpr size_t kBytesInTurn = size_t{2} << 20;
+// These span minutes of a platform's probes.
+constexpr size_t kMostQueuedReads = 512;
 
 constexpr Duration kRetryPause = 100ms;
 // A read that was held up, or a follower's that waited for its owner, is made up for within this time.
@@ -64,6 +66,7 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   // If the logs end short of the seal, as after a salvage, the rest will never come.
   if (read->complete_as_of >= started_) read->coverage.extend(sealed_);
   keep_logs_in_step(*read, cursor_);
+  last_read_ = scope_.now();
   cursor_ = read->coverage;
   unread_bytes_ = read->unread_bytes;
   queued_bytes_ += bytes_in(*read);
@@ -71,17 +74,23 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   co_return Result<>{};
 }
 
-bool RegionReader::can_read_ahead() const {
-  return behind_since_ && queue_.size() < kMaxQueuedReads && queued_bytes_ < kMaxQueuedBytes;
+bool RegionReader::can_read_ahead(size_t room_bytes) const {
+  const bool has_room = (queue_.size() < kReadsInTurn && queued_bytes_ < kBytesInTurn) ||
+                        (queue_.size() < kMostQueuedReads && queued_bytes_ < room_bytes);
+  return has_room && (behind_since_ || (has_reads() && scope_.now() - last_read_ > kBriefly));
 }
 
 std::vector<store::RegionRead> RegionReader::take_reads(size_t most_fixes) {
   std::vector<store::RegionRead> taken;
-  for (size_t fixes = 0; !queue_.empty() && (fixes += fixes_in(queue_.front())) <= most_fixes;) {
+  const auto has_room = [&](size_t fixes) {
+    return taken.size() < kReadsInTurn && fixes * traffic::kPackedFixBytes < kBytesInTurn;
+  };
+  for (size_t fixes = 0; !queue_.empty() && has_room(fixes) && (fixes += fixes_in(queue_.front())) <= most_fixes;) {
     taken.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
   if (taken.empty() && !queue_.empty()) taken.push_back(take_slice(queue_.front(), most_fixes));
+  if (!queue_.empty()) taken.back().more = true;
   for (const store::RegionRead& read : taken) queued_bytes_ -= bytes_in(read);
   left_over_since_ = queue_.empty() ? std::nullopt : std::optional{behind_since().value_or(scope_.now())};
   return taken;

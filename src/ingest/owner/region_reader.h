@@ -14,8 +14,12 @@ namespace kestrel::ingest {
 // others neither wait for them nor are hurried into small, costly reads. A replay or a lasting backlog is read from
 // other ingest nodes, too, as it can fill one's link. All else is read in the node's own zone.
 struct ReadLanes {
+  using enum SharedReads::Calls;
+
   ReadLanes(net::Loop& loop, store::StoreClient& store)
-      : live(loop, store, 0), briefly_behind(loop, store, 0), behind{{{loop, store, 1}, {loop, store, 2}}} {}
+      : live(loop, store, 0),
+        briefly_behind(loop, store, 0, kInStep),
+        behind{{{loop, store, 1, kInStep}, {loop, store, 2, kInStep}}} {}
 
   SharedReads live;
   SharedReads briefly_behind;
@@ -25,7 +29,7 @@ struct ReadLanes {
 // A start for a reader that goes on where a tracker's reads ended, and can do without no batch after that.
 snapshot::pb::Seal start_after(const store::Coverage& taken, const snapshot::pb::Seal& last);
 
-// Reads one region's probes, from where a seal says to replay, into a short queue.
+// Reads one region's probes, from where a seal says to replay, into a queue.
 //
 // Belongs to its loop. Borrows the lanes.
 class RegionReader {
@@ -39,12 +43,12 @@ class RegionReader {
   net::Task<Result<>> read(bool urgent);
   // Returns whether the first read passed over trimmed probes in that way.
   bool has_gap() const { return has_gap_; }
-  // Whether there is more to read at once, and room for it.
-  bool can_read_ahead() const;
+  // Whether there is more to read at once, and room for it. The queue is short, unless it may have so many bytes.
+  bool can_read_ahead(size_t room_bytes = 0) const;
   // Returns the batches that `start` covers.
   const store::Coverage& sealed() const { return sealed_; }
   bool has_reads() const { return !queue_.empty(); }
-  // About that many fixes at most, from the start of the queue.
+  // About that many fixes at most, from the start of the queue. The last says that there is more if any stay behind.
   std::vector<store::RegionRead> take_reads(size_t most_fixes);
 
   // Since when every read has left more to read, or every taking has left some in the queue.
@@ -66,6 +70,7 @@ class RegionReader {
   std::deque<store::RegionRead> queue_;
   size_t queued_bytes_ = 0;
   uint64_t unread_bytes_ = 0;
+  Instant last_read_;
   std::optional<Instant> behind_since_;
   std::optional<Instant> left_over_since_;
   net::Scope scope_;

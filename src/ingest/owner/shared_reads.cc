@@ -16,7 +16,7 @@ net::Future<Result<store::RegionRead>> SharedReads::read(store::Cursor cursor) {
 }
 
 void SharedReads::hurry() {
-  if (!cursors_.empty()) send_within(kHurriedWithin);
+  if (!cursors_.empty() && (calls_ == Calls::kOverlap || calls_under_way_ == 0)) send_within(kHurriedWithin);
 }
 
 void SharedReads::send_within(Duration delay) {
@@ -29,7 +29,10 @@ void SharedReads::send_within(Duration delay) {
 }
 
 net::Task<> SharedReads::send(std::vector<store::Cursor> cursors, std::vector<Waiter> waiters) {
+  ++calls_under_way_;
   Result<std::vector<store::RegionRead>> reads = co_await store_.read_probes(std::move(cursors), turn_);
+  --calls_under_way_;
+  if (calls_ == Calls::kInStep) hurry();
   for (size_t i = 0; i < waiters.size(); ++i) {
     reads ? waiters[i].set(std::move((*reads)[i])) : waiters[i].set(error_of(reads));
   }

@@ -36,11 +36,24 @@ void StepLog::set_present(const snapshot::pb::SealRequest& request, Instant arri
   present_at_ = arrived;
 }
 
+Instant StepLog::copy_wanted_until() const {
+  Instant until = Instant::min();
+  for (const FollowCall& call : copiers_) until = std::max(until, call.deadline());
+  return until;
+}
+
+void StepLog::drop_late_copiers() {
+  std::erase_if(copiers_, [this](const FollowCall& call) { return call.deadline() <= scope_.now(); });
+}
+
 void StepLog::add(std::vector<Recorded> steps) {
   if (steps.empty()) return;
   if (lineage_ == 0) lineage_ = hash64(present_.SerializeAsString(), scope_.now().time_since_epoch().count()) | 1;
+  drop_late_copiers();
   for (Recorded& step : steps) {
     const bool is_copy = step.step.has_copy_parts();
+    // It is as large as the state.
+    if (is_copy && copiers_.empty()) step.parcel.reset();
     entries_.push_back({std::move(step), scope_.now(), scope_.now()});
     if (!is_copy || copiers_.empty()) continue;
     entries_.back().is_for_owner = copiers_.front().request().to_own();
@@ -91,7 +104,7 @@ void StepLog::get_part(const GetPartCall& call) {
 }
 
 void StepLog::tidy() {
-  std::erase_if(copiers_, [this](const FollowCall& call) { return call.deadline() <= scope_.now(); });
+  drop_late_copiers();
   for (const FollowCall& call : std::exchange(waiting_, {})) reply(call, call.request().next());
   for (; !entries_.empty() && scope_.now() - entries_.front().made > kStepsKept; ++first_) entries_.pop_front();
   for (Entry& entry : entries_) {

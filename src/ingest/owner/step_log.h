@@ -31,7 +31,8 @@ class StepLog {
   void set_present(const snapshot::pb::SealRequest& request, Instant arrived);
   void add(std::vector<Recorded> steps);
   // Whether a caller waits for the tracker to record a copy.
-  bool wants_copy() const { return !copiers_.empty(); }
+  bool wants_copy() const { return copy_wanted_until() > scope_.now(); }
+  Instant copy_wanted_until() const;
 
   void follow(const FollowCall& call);
   void get_part(const GetPartCall& call);
@@ -48,6 +49,7 @@ class StepLog {
 
   uint64_t end() const { return first_ + entries_.size(); }
   void reply(const FollowCall& call, uint64_t from) const;
+  void drop_late_copiers();
   void tidy();
 
   Workers& workers_;

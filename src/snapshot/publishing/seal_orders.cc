@@ -265,6 +265,8 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
+    // A long start has not failed, and its seal must not wait for the next round to be asked for.
+    if (was_awaited && worker.failure == Code::kDeadlineExceeded) worker.has_been_asked = false;
     if (reply) keep_news(id, *reply);
     const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
     if (advanced) region.took = scope_.now() - sent;
