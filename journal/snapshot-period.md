@@ -96,6 +96,20 @@ Every other condition was then read against that platform.
 The last two stay, as the docs promise 5 s during such trouble and for 20 s afterwards. In simulation the minute after a planned move had 8 or 9 snapshots, where a calm one has 4.
 [With no wait after such a move](../experiments/rest_after_moves.patch) it had 6 or 7. No bound on a jam, a closure or a receipt needs that wait, so it is the first thing to give up if owners move every minute or two.
 
+### What it does to ages
+
+`bench/split_map` ran on 6 M segments, once at each period. Its owners shared a core with the tools, so at 15 s seals were late in nearly every round, and the rest held all the same.
+
+| | 5 s | 15 s |
+|---|---|---|
+| Staging on three query nodes, cores | 0.108 | 0.054 |
+| From a probe to its snapshot: median; p99, s | 6.7; 9.3 | 14.4; 21.9 |
+| The oldest answer, s | 17 | **37** |
+
+With one query node and no late seal, the oldest answer was 33 s on that map, and 20 s on a map of one region. So the stated age has two periods in it.
+By the code, a place where regions meet can need its neighbours' drivers for its quorum, and their news comes with the next round's request. **So at 15 s the target of 30 s for the oldest answer is missed, even in calm.**
+The traffic in those answers is not that old. Passing news on during a rest would mend it, but needs a call to owners that makes no seal, and was not built. By these sums a period of 10 s would just meet the target at full size.
+
 ## Left over
 
 A replica that lags is kept out of rotation for 6 s, which was meant to span a period. At 15 s, one that is late with every snapshot comes back between them.
