@@ -9,16 +9,13 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/memory.h"
-
 namespace kestrel {
 
 constexpr size_t kMostSlabBlockBytes = size_t{32} << 10;
 
-// Lets the slabs take up to so much memory, and 1 GiB at most. That bounds what they can keep from other uses after a
-// burst. Call it at most once, and not in a process that uses RocksDB, which asks the C library about blocks from
-// `new`.
-void open_slabs(size_t most_bytes = usable_memory_bytes() / 32);
+// Lets the slabs take up to so much memory, and 1 GiB at most. Call it at most once, and not in a process that uses
+// RocksDB, which asks the C library about blocks from `new`.
+void open_slabs(size_t most_bytes = SIZE_MAX);
 
 // While this exists, the thread that made it takes from the slabs, if they were open by then. One for each thread.
 class SlabUser {

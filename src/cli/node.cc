@@ -14,9 +14,13 @@
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
 #include "query/staging/label_keeper.h"
+#include "query/staging/memory_account.h"
 
 namespace kestrel::cli::node_command {
 namespace {
+
+// Freed blocks can lie idle in their slabs for ten seconds, and only so much of the budget is then of no other use.
+constexpr uint64_t kBudgetOverSlabs = 32;
 
 struct Options {
   node::NodeOptions node;
@@ -198,7 +202,8 @@ int run(const Options& options) {
   if (settings.role == cluster::pb::QUERY) query::derive_hint_key(settings.server.security.secret);
   // Protobuf sets itself up on first use. That is safe on any thread, but TSan cannot see why.
   cluster::pb::Node::descriptor();
-  if (settings.role == cluster::pb::QUERY) open_slabs();
+  if (settings.role == cluster::pb::QUERY)
+    open_slabs(query::memory_limit_for(usable_memory_bytes(), settings.max_segments) / kBudgetOverSlabs);
   StopSignals stop;
   node::Node node{settings};
   while (!stop.wait(5s)) release_idle_slabs();
