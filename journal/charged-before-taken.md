@@ -70,7 +70,7 @@ Near a slot's end such calls probably need the next slot too, and two slots of t
 - On the node of 6 M segments up to a fifth of the departures' trips are refused, as their slots do not all fit, and so are nearly all calls with `avoid` that come on top. Labels all go meanwhile, so an overload refuses more trips for now than it does without departures.
 - On a node that its regions fill, as in a map switch on an advised node, metrics have a sixteenth of the memory, where they had an eighth. Kept metrics are dropped last, but they are dropped.
 - There, a claimed snapshot of over a 32nd of the memory is not kept, so a call across nodes that outlasts its snapshot starts again.
-- Labels come back 45 s after the base has fallen.
+- Labels came back 45 s after the base had fallen. That is [now 30 s](memory-for-labels.md#coming-back).
 
 ## What is left
 
