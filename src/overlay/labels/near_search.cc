@@ -20,9 +20,9 @@ namespace {
 constexpr size_t kMostPasses = 1200;
 constexpr size_t kMostPassesAFoot = 20;
 // For sources in more blocks the hubs are faster. See journal/near-search.md and calls-near-borders.md.
-constexpr size_t kMostBlocks = 5;
+constexpr size_t kMostBlocks = 3;
 // Hubs cannot serve sources in another region, and the cells take several times as long.
-constexpr size_t kMostBlocksAcross = 12;
+constexpr size_t kMostBlocksAcross = 8;
 
 // One position of a source.
 struct NearFoot {
