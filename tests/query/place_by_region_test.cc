@@ -8,6 +8,8 @@
 #include "overlay/border_floor.h"
 #include "query/closures.h"
 #include "query/engine/engine.h"
+#include "query/place/place_job.h"
+#include "query/regions/far_points.h"
 #include "snapshot/format.h"
 #include "support/map_in_parts.h"
 #include "support/maps.h"
@@ -49,6 +51,7 @@ class PlacingNode {
   std::string url() const { return server_.url(); }
   uint64_t faults() const { return map_.pager()->file().status().faults; }
 
+  StagedPtr staged() const { return shelf_.choose(0); }
   void set_in_service(SnapshotId id) { shelf_.set_in_service(id); }
   void stage(SnapshotId id, const std::function<bool(RegionId)>& holds, FeatureLevel level) {
     auto snapshot = std::make_shared<snapshot::Snapshot>();
@@ -216,6 +219,24 @@ TEST_F(PlaceByRegion, DividesNoPieceAgainThoughTheViewIsWrong) {
   *request.add_points() = point_on(map_, {map_.region(RegionId{0}).segments.first, 0}, false);
   EXPECT_THAT(nodes_[2].place(request), net::FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
   EXPECT_EQ(total(&PlacingNode::places), 1);
+}
+
+TEST_F(PlaceByRegion, WaitsForTheRoadsRoundABlockedPointJustWhenOtherCallsDo) {
+  const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
+  PlacingNode node{views_, test::in_parts(map_, is_cut_off)};
+  node.stage(7, [](RegionId region) { return region == RegionId{0}; }, kOwnFeatureLevel);
+  *is_cut_off = true;
+  const StagedPtr staged = node.staged();
+  std::array<int, 2> outcomes{};
+  for (int driver = 0; driver < 20'000; ++driver) {
+    v1::PlaceRequest request;
+    put_anywhere(*request.add_points());
+    if (!RoadsNeeded::are_there(staged->costs.map(), request)) continue;
+    const bool can_move = can_move_points(request, *staged);
+    ASSERT_EQ(PlaceJob::if_movable(staged->costs, request, map::kSnapRule).has_value(), can_move);
+    ++outcomes[int{can_move}];
+  }
+  EXPECT_GT(std::ranges::min(outcomes), 10);
 }
 
 TEST_F(PlaceByRegion, SendsNoPlaceWhileAReplicaMayLackThatCall) {
