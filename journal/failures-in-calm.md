@@ -30,12 +30,13 @@ At 250 ms it stops yielding until it has caught up. So a lasting overload divide
 | Two nodes at 67% | 9.7; 5.9 | 18.2; 14.7 | 329; 348 |
 | Two nodes at 79% | 18.2; 7.8 | 43.4; 14.8 | 568; 545 |
 
-It gives way to any neighbour, and not only to calls. So batches and staging are slower beside other programs, down to the share that their niceness gave them. An older kernel was not tried. We expect a yield to gain less there.
+Those runs yielded at every look, and so to any neighbour too. In one pair of runs with trips and tables through the library, that raised the tables' p99 from 78 to 166 ms and the rounds' from 369 to 596.
+So a thread now yields only on a core where a serving thread is in the middle of a turn (`CallsAtWork`). That version was not switched within a run. An older kernel was not tried. We expect a yield to gain less there.
 
 | Not chosen | Why |
 |---|---|
 | A greater niceness | It [starved rounds and `Place`](ranks-across-nodes.md#lower-priorities-did-not-help), and a thread cannot take it back |
-| Sleeping while a serving thread on the same core is in the middle of a turn | Not built. Every loop would have to mark its turns, and the core would idle for the rest of each sleep |
+| Sleeping while a serving thread on the same core is in the middle of a turn | Not built. The core would idle for the rest of each sleep |
 | A lane of its own for `Place`, with more weight | Not built. A flood of `Place` would then take that weight from matching calls |
 | Small pages for the kept placings, or taking them at the start | Not built. The first leaves the faults with the calls, and the second costs every small node 64 MB |
 
@@ -51,3 +52,18 @@ Two nodes got 3,400 single matching calls a second and as many in rounds, with r
 | Calls of rounds that were refused | 2,600, 3,000, 3,200 | 0, 0, 0 |
 
 A batch that is only to be passed on now waits for its turn on the first node too. It then [goes by its age](batches-in-order.md) on the second, so it does not wait twice.
+
+## All three together
+
+This is another map, of 15 M segments, on two nodes of one core. They got 1,900 single matching calls a second, as many in rounds, and 395 calls of `Place`. Each column is one run of 60 s from a cold start, and its times are of the last 30 s.
+
+| | Without the remedies | Yielding at every look | As shipped |
+|---|---|---|---|
+| The two nodes' cores that were busy | 100%, 99% | 88%, 73% | 84%, 67% |
+| Single matching calls that failed | Over 5,000 | 0 | 0 |
+| Their p99 in the worst 10 s, ms | None | 100, mostly the tool's own lateness | 17 |
+| Calls of `Place` that failed | Over 6,000 | 0 | 0 |
+| A round's batches: median; p99, ms | 2,617; 6,107 | 646; 1,862 | 554; 1,644 |
+
+Without them the retries kept both nodes full, and they had some major page faults too. At 1.3 times this load the nodes are overloaded either way, and calls of all three kinds fail.
+Nodes of more than one core were not tried.

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <ctime>
@@ -32,6 +33,16 @@ struct Look {
   int64_t owed_ns = 0;
 };
 constinit thread_local Look look;
+
+// <atomic> and <sched.h> cannot be included beside the kernel's header.
+extern "C" int sched_getcpu() noexcept;
+
+struct alignas(64) Core {
+  int calls_at_work = 0;
+};
+constinit std::array<Core, 256> cores;
+
+unsigned this_core() { return static_cast<unsigned>(sched_getcpu()) % cores.size(); }
 
 // <chrono> cannot be included beside the kernel's header.
 int64_t read_ns(clockid_t clock) {
@@ -62,6 +73,11 @@ void count_what_is_owed(int64_t now_ns) {
 
 }  // namespace
 
+CallsAtWork::CallsAtWork() : core_(this_core()) {
+  __atomic_fetch_add(&cores[core_].calls_at_work, 1, __ATOMIC_RELAXED);
+}
+CallsAtWork::~CallsAtWork() { __atomic_fetch_sub(&cores[core_].calls_at_work, 1, __ATOMIC_RELAXED); }
+
 void yield_to_calls() { be_nice(5); }
 void yield_to_all() { be_nice(10); }
 
@@ -71,7 +87,7 @@ void let_calls_in() {
   const int64_t now_ns = read_ns(CLOCK_MONOTONIC);
   if (now_ns < look.next_ns) return;
   count_what_is_owed(now_ns);
-  if (look.owed_ns < kMostOwedNs) {
+  if (look.owed_ns < kMostOwedNs && __atomic_load_n(&cores[this_core()].calls_at_work, __ATOMIC_RELAXED) > 0) {
     syscall(SYS_sched_yield);
   } else {
     read_ns(CLOCK_THREAD_CPUTIME_ID);

@@ -31,6 +31,7 @@ TEST(Priority, AThreadThatLetsCallsInIsNotStarvedByThem) {
   }};
   std::thread serving{[&] {
     sched_setaffinity(0, sizeof one_core, &one_core);
+    const CallsAtWork at_work;
     while (!is_over) is_over = seconds_of_thread() > 4;
   }};
   serving.join();

@@ -160,13 +160,17 @@ void CallQueue::review_lines(Instant now) {
 // What is posted runs once the loop has done all that is ready now.
 void CallQueue::start_turn(Instant now) {
   is_in_turn_ = true;
+  at_work_.emplace();
   turn_start_ = slice_end_ = now;
   if (now - turn_end_ >= CallLine::kShortWait && is_empty()) {
     last_turn_ = 0s;
     for (Lines* lines : active_) lines->wait = 0s;
     review_lines(now);
   }
-  loop_.post([this] { end_turn(); });
+  loop_.post([this] {
+    end_turn();
+    if (!is_in_turn_) at_work_.reset();
+  });
 }
 
 void CallQueue::end_turn() {

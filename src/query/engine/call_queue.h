@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/priority.h"
 #include "net/overload/channels.h"
 #include "query/engine/call_line.h"
 #include "query/engine/fair_time.h"
@@ -127,6 +128,7 @@ class CallQueue {
   FairTime fair_time_;
   // In a turn the loop does all that is ready.
   bool is_in_turn_ = false;
+  std::optional<CallsAtWork> at_work_;
   Instant turn_start_;
   Instant turn_end_;
   Duration last_turn_{};
