@@ -67,3 +67,18 @@ This is another map, of 15 M segments, on two nodes of one core. They got 1,900 
 
 Without them the retries kept both nodes full, and they had some major page faults too. At 1.3 times this load the nodes are overloaded either way, and calls of all three kinds fail.
 Nodes of more than one core were not tried.
+
+## What it costs
+
+Large calls may pay for it. With trips, routes and tables through the library, on two nodes at 55%, each program ran once and no call failed. The second run took 7% more CPU for the same calls, which is within the noise.
+
+| Median; p99, ms | Without the remedies | As shipped |
+|---|---|---|
+| Single matching calls | 0.4; 3.5 | 0.5; 3.0 |
+| Single trips | 0.2; 3.1 | 0.3; 2.6 |
+| Tables | 19; 78 | 31; 129 |
+| A round's batches | 147; 369 | 187; 394 |
+| Batches of trips | 4.0; 306 | 4.8; 382 |
+| `Place` | 2.9; 38 | 3.3; 57 |
+
+Tables come at the same instant as a round, and used to run while its bodies were being decoded. That may be why they are slower, but it was not traced.
