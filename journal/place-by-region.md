@@ -36,8 +36,8 @@ The figures are the serving threads and those of `Place` together, with the hop 
 | Version | µs a fix | p99, ms |
 |---|---|---|
 | 93cdafaa | 13.5, 13.0, 13.5 | 25.3, 12.5, 14.5 |
-| 8ba5b2e9, with the division switched off | 11.3, 10.2, 10.2 | 20.4, 14.5, 12.8 |
-| 8ba5b2e9 | **7.4, 8.0, 7.7** | 10.7, 14.5, 9.9 |
+| 8b26348c, with the division switched off | 11.3, 10.2, 10.2 | 20.4, 14.5, 12.8 |
+| 8b26348c | **7.4, 8.0, 7.7** | 10.7, 14.5, 9.9 |
 
 A test shared the cores with the first run of the second row, and perhaps with the end of the run before it. So the division gains about 2.5 µs by itself. The step before it includes the new allocator, which is not this entry's work.
 Through the library, one pair of runs gave 12.0 and 7.2 µs, and its median time rose from 4.4 to 5.9 ms. Times on that machine varied by as much between like runs.
