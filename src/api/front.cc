@@ -325,7 +325,7 @@ void Front::pass_on(const net::Method<In, Out>& method, net::Exchange& exchange,
                           engine ? relay((*engine)->replicas(), own.home.replicas(), method, exchange, request, own,
                                          effort, std::move(done))
                                  : done(error_of(engine));
-                          return false;
+                          return query::QueryRole::Begun{};
                         });
 }
 
@@ -378,19 +378,21 @@ void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::M
   const size_t bytes = exchange->request().body.size();
   queries_->run_in_bulk(*exchange, context,
                         is_round ? query::workload_of_decoding_round(bytes) : query::workload_of_decoding(bytes, false),
-                        [&scope, exchange, &request, then = std::move(then)](const Result<query::Engine*>& engine,
-                                                                             query::Context own) mutable {
+                        [&scope, exchange, &request, context = context, then = std::move(then)](
+                            const Result<query::Engine*>& engine, const query::Context& own) mutable {
                           const Result<> decoded =
                               engine ? exchange->decode(request, parse_usual_call) : Result<>{error_of(engine)};
                           if (!decoded) {
                             exchange->fail(decoded.error());
-                            return false;
+                            return query::QueryRole::Begun{};
                           }
-                          scope.post([exchange, own = std::move(own), then = std::move(then)]() mutable {
-                            own.admitted = exchange->loop().now();
-                            net::run_for(*exchange, [&] { then(std::move(own)); });
+                          // The call may be a small one after all, so it goes back with the context that it came with.
+                          context.caller_gone = own.caller_gone;
+                          scope.post([exchange, context = std::move(context), then = std::move(then)]() mutable {
+                            context.admitted = exchange->loop().now();
+                            net::run_for(*exchange, [&] { then(std::move(context)); });
                           });
-                          return false;
+                          return query::QueryRole::Begun{};
                         });
 }
 

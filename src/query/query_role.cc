@@ -165,11 +165,12 @@ void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Work
                    if (!thread) return void(work(error_of(thread), context));
                    Worker& worker = *pool.workers[*thread];
                    Duration spent{};
-                   run_large(worker, context, workload, spent, [&] { return work(&worker.engine, context); });
-                   Engine::Step step = worker.engine.take_step();
-                   if (!step) return;
+                   Begun begun;
+                   run_large(worker, context, workload, spent,
+                             [&] { return (begun = work(&worker.engine, context)).is_whole; });
+                   if (!begun.rest) return;
                    pool.queue.go_on_in_steps(
-                       *thread, [this, &worker, context, workload, spent, step = std::move(step)]() mutable {
+                       *thread, [this, &worker, context, workload, spent, step = std::move(begun.rest)]() mutable {
                          context.admitted = BootClock::now();
                          // A step that throws is the last.
                          Engine::Progress progress = Engine::Progress::kAwaitsOthers;
@@ -193,26 +194,30 @@ void QueryRole::run_large(Worker& worker, const Context& context, const Workload
 }
 
 // A piece of another node's call has been admitted there, so it is refused only from a line that is far behind.
-template <typename In, typename Out, typename F>
-void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
+template <typename In, typename Out>
+void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, auto small_work,
+                           auto large_work) {
   Context context = context_of(call.exchange(), Urgency::kExempt);
   if (!is_bulk(call.request())) {
     if (context.caller->is_greedy(context.arrived)) context.urgency = Urgency::kMatching;
     if (Origin::yields_in(*context.headers)) context.urgency = Urgency::kPiece;
   }
   context.home = home;
-  admit(call.exchange(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
-    if (!start) return call.reply(error_of(start));
-    context.admitted = *start;
-    if (!is_bulk(call.request())) {
-      Worker& here = worker_on(call.loop());
-      return run_here(here, context, [&] { work(here.engine, context); });
-    }
-    run_in_bulk(call.exchange(), context, workload, [call, work](const Result<Engine*>& engine, const Context& own) {
-      engine ? work(**engine, own) : call.reply(error_of(engine));
-      return false;
-    });
-  });
+  admit(call.exchange(), context,
+        [this, call, context, workload, small_work, large_work](const Result<Instant>& start) mutable {
+          if (!start) return call.reply(error_of(start));
+          context.admitted = *start;
+          if (!is_bulk(call.request())) {
+            Worker& here = worker_on(call.loop());
+            return run_here(here, context, [&] { small_work(here.engine, context); });
+          }
+          run_in_bulk(call.exchange(), context, workload,
+                      [call, large_work](const Result<Engine*>& engine, const Context& own) {
+                        if (engine) return large_work(**engine, own);
+                        call.reply(error_of(engine));
+                        return Begun{};
+                      });
+        });
 }
 
 template <typename In, typename Out>
@@ -221,11 +226,15 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
     const StagedPtr staged = shelf_.find(call.request().snapshot());
     if (!staged) return call.reply(lacks(call.request().snapshot()));
     const Home home{staged->map_key, region_of(staged->costs.map(), call.request())};
-    take_piece(call, home, workload_of(call.request()), [call, staged](Engine& engine, const Context& context) {
+    const auto work = [call, staged](Engine& engine, const Context& context) {
       if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, engine.search()));
       const JobTools tools = engine.tools().for_call(context.origin());
       spawn_for_call(tools, work_under_metric<In, Out>(call.request(), staged, tools, context.deadline,
                                                        [call](const Result<Out>& reply) { call.reply(reply); }));
+    };
+    take_piece(call, home, workload_of(call.request()), work, [work](Engine& engine, const Context& context) {
+      work(engine, context);
+      return Begun{};
     });
   });
 }
@@ -239,10 +248,13 @@ void QueryRole::serve_shares(net::Router& router) {
     const map::RegionGrid& grid = client::grid_for(staged->costs.map().region_grids(), share.batch());
     const Home home{staged->map_key, client::home_region(grid, share.batch())};
     const Workload workload = share.bulk() ? workload_of(share.batch()) : Workload{};
-    take_piece(call, home, workload, [call, staged](Engine& engine, const Context& context) {
-      engine.answer_share(call.request(), staged, context,
-                          [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
-    });
+    const auto done = [call](const Result<v1::BatchResponse>& results) { call.reply(results); };
+    take_piece(
+        call, home, workload,
+        [&share, staged, done](Engine& engine, const Context& own) { engine.answer_share(share, staged, own, done); },
+        [&share, staged, done](Engine& engine, const Context& own) {
+          return Begun{.rest = engine.answer_share_in_steps(share, staged, own, done)};
+        });
   });
 }
 

@@ -91,15 +91,27 @@ class QueryRole {
     }
     run_in_bulk(exchange, context, workload_of(request),
                 [&request, done = std::move(done)](const Result<Engine*>& engine, const Context& own) mutable {
-                  if (engine) return (*engine)->answer(request, own, std::move(done));
-                  done(error_of(engine));
-                  return false;
+                  if (!engine) {
+                    done(error_of(engine));
+                    return Begun{};
+                  }
+                  if constexpr (std::is_same_v<In, v1::BatchRequest>) {
+                    return Begun{.rest = (*engine)->answer_in_steps(request, own, std::move(done))};
+                  } else {
+                    return Begun{.is_whole = (*engine)->answer(request, own, std::move(done))};
+                  }
                 });
   }
 
-  // Gets an engine on a thread for large calls, or the reason why the call is refused. Returns whether it has done all
-  // the work, whose cost is then learned from.
-  using LargeWork = Callback<bool(Result<Engine*>, const Context&)>;
+  // What a call's work on a thread for large calls has come to.
+  struct Begun {
+    // Whether it was all of the call's work, whose cost is then learned from.
+    bool is_whole = false;
+    // If there is one, the thread goes on with it.
+    Engine::Step rest;
+  };
+  // Gets an engine on a thread for large calls, or the reason why the call is refused. The context is for that thread.
+  using LargeWork = Callback<Begun(Result<Engine*>, const Context&)>;
   // For any large step of a call, such as decoding it or passing it on.
   void run_in_bulk(net::Exchange& exchange, Context context, const Workload& workload, LargeWork work);
 
@@ -136,8 +148,11 @@ class QueryRole {
   void run_large(Worker& worker, const Context& context, const Workload& workload, Duration& spent,
                  std::invocable auto work);
   Duration note_work(Worker& worker, const Context& context);
-  template <typename In, typename Out, typename F>
-  void take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work);
+  // Both kinds of work get an engine and a context. The first sees a small piece through on this thread. The second is
+  // for a large piece, and returns a Begun.
+  template <typename In, typename Out>
+  void take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, auto small_work,
+                  auto large_work);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
   void serve_shares(net::Router& router);

@@ -76,11 +76,12 @@ struct TestNode {
       Context own = Context::of(call.exchange(), Urgency::kExempt);
       own.is_large = call.request().bulk();
       share_came = Origin::came_by(*own.headers, own.arrived);
-      engine.answer_share(call.request(), staged, own, [this, call](Result<v1::BatchResponse> results) {
+      const auto done = [this, call](Result<v1::BatchResponse> results) {
         if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
         call.reply(results);
-      });
-      take_steps(engine.take_step());
+      };
+      own.is_large ? take_steps(engine.answer_share_in_steps(call.request(), staged, own, done))
+                   : engine.answer_share(call.request(), staged, own, done);
     });
     server.start(router);
   }
@@ -130,9 +131,11 @@ struct TestNode {
     static_cast<Terms&>(terms) = {request.min_snapshot(), {}, BootClock::now() + patience};
     terms.is_gathered = is_gathered;
     server.loop(0).post([&] {
-      engine.answer(request, terms,
-                    Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
-      take_steps(engine.take_step());
+      Done<Response> done{[answer](Result<Response> got) { answer->set_value(std::move(got)); }};
+      if constexpr (std::is_same_v<Request, v1::BatchRequest>) {
+        if (terms.is_large) return take_steps(engine.answer_in_steps(request, terms, std::move(done)));
+      }
+      engine.answer(request, terms, std::move(done));
     });
     return answer->get_future().get();
   }

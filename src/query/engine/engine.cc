@@ -69,12 +69,8 @@ bool Engine::answer(const In& request, const Context& context, Done<Out> done) {
   if constexpr (std::is_same_v<In, v1::BatchRequest>) {
     auto job = std::make_unique<BatchJob>(std::move(staged), request, tools(), context);
     job->begin();
-    return work_through(std::move(job), context,
-                        [this, &request, context, done = std::move(done)](std::unique_ptr<BatchJob> worked) mutable {
-                          if (worked->deliver_if_done(done)) return true;
-                          spawn_for_call(tools(), see_through(request, std::move(worked), context, std::move(done)));
-                          return false;
-                        });
+    job->work_until(Instant::max());
+    return end_batch(std::move(job), request, context, std::move(done)) == Progress::kAnswered;
   } else {
     Attempt<In> attempt{std::move(staged), request, tools(), context};
     if (attempt.try_here(done)) return true;
@@ -84,17 +80,26 @@ bool Engine::answer(const In& request, const Context& context, Done<Out> done) {
   }
 }
 
-template <typename F>
-bool Engine::work_through(std::unique_ptr<BatchJob> job, const Context& context, F then) {
-  if (!context.is_large) {
-    job->work_until(Instant::max());
-    return then(std::move(job));
+Engine::Step Engine::answer_in_steps(const v1::BatchRequest& request, const Context& context,
+                                     Done<v1::BatchResponse> done) {
+  StagedPtr staged = pin(request, context.floor, context);
+  if (!staged) {
+    done(tl::unexpected{no_snapshot(shelf_, context.floor)});
+    return nullptr;
   }
-  step_ = [this, job = std::move(job), then = std::move(then)]() mutable {
+  auto job = std::make_unique<BatchJob>(std::move(staged), request, tools(), context);
+  job->begin();
+  return [this, job = std::move(job), &request, context, done = std::move(done)]() mutable {
     if (!job->work_until(scope_.now() + kStep)) return Progress::kGoesOn;
-    return then(std::move(job)) ? Progress::kAnswered : Progress::kAwaitsOthers;
+    return end_batch(std::move(job), request, context, std::move(done));
   };
-  return false;
+}
+
+Engine::Progress Engine::end_batch(std::unique_ptr<BatchJob> job, const v1::BatchRequest& request,
+                                   const Context& context, Done<v1::BatchResponse> done) {
+  if (job->deliver_if_done(done)) return Progress::kAnswered;
+  spawn_for_call(tools(), see_through(request, std::move(job), context, std::move(done)));
+  return Progress::kAwaitsOthers;
 }
 
 // Replicas drop a snapshot soon after the switch from it, so the call may have to move to the next. All of an answer
@@ -116,20 +121,40 @@ net::Task<> Engine::see_through(const In& request, std::unique_ptr<A> attempt, C
   }
 }
 
-void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
-                          Done<v1::BatchResponse> done) {
+Result<std::unique_ptr<BatchJob>> Engine::begin_share(const pb::ShareRequest& share, StagedPtr staged,
+                                                      const Context& context) {
   if (const RegionId region{share.region()}; !staged->costs.regions.ids().contains(region) || !staged->holds(region))
-    return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id()));
+    return error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id());
   auto job = std::make_unique<BatchJob>(std::move(staged), share.batch(), tools(), context);
   job->begin_as_share();
-  work_through(std::move(job), context, [this, done = std::move(done)](std::unique_ptr<BatchJob> worked) mutable {
-    if (worked->has_open_calls()) {
-      spawn_for_call(tools(), finish_share(std::move(worked), std::move(done)));
-    } else {
-      done(worked->take_reply());
-    }
-    return false;
-  });
+  return job;
+}
+
+void Engine::end_share(std::unique_ptr<BatchJob> job, Done<v1::BatchResponse> done) {
+  if (!job->has_open_calls()) return done(job->take_reply());
+  spawn_for_call(tools(), finish_share(std::move(job), std::move(done)));
+}
+
+void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
+                          Done<v1::BatchResponse> done) {
+  Result<std::unique_ptr<BatchJob>> job = begin_share(share, std::move(staged), context);
+  if (!job) return done(error_of(job));
+  (*job)->work_until(Instant::max());
+  end_share(std::move(*job), std::move(done));
+}
+
+Engine::Step Engine::answer_share_in_steps(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
+                                           Done<v1::BatchResponse> done) {
+  Result<std::unique_ptr<BatchJob>> begun = begin_share(share, std::move(staged), context);
+  if (!begun) {
+    done(error_of(begun));
+    return nullptr;
+  }
+  return [this, job = std::move(*begun), done = std::move(done)]() mutable {
+    if (!job->work_until(scope_.now() + kStep)) return Progress::kGoesOn;
+    end_share(std::move(job), std::move(done));
+    return Progress::kAwaitsOthers;
+  };
 }
 
 #define KESTREL_ANSWER(Name) \

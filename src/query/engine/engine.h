@@ -28,11 +28,14 @@ class Engine {
   void answer_share(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
                     Done<v1::BatchResponse> done);
 
-  // Both only begin a batch whose context `is_large`. Take its step at once, and call that for as long as it goes on.
-  // The step is empty after any other call.
+  // The two above see a call through by themselves. These only begin a batch, and leave the rest to their caller, who
+  // calls the step for as long as it goes on. The step is empty if the batch has failed at once.
   enum class Progress { kGoesOn, kAnswered, kAwaitsOthers };
   using Step = Callback<Progress()>;
-  Step take_step() { return std::exchange(step_, nullptr); }
+  [[nodiscard]] Step answer_in_steps(const v1::BatchRequest& request, const Context& context,
+                                     Done<v1::BatchResponse> done);
+  [[nodiscard]] Step answer_share_in_steps(const pb::ShareRequest& share, StagedPtr staged, const Context& context,
+                                           Done<v1::BatchResponse> done);
 
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
@@ -45,9 +48,12 @@ class Engine {
   // `attempt` is an Attempt or a BatchJob that could not be answered at once.
   template <typename In, typename A>
   net::Task<> see_through(const In& request, std::unique_ptr<A> attempt, Context context, Done<typename A::Out> done);
-  // Works on the job's calls of held regions, at once or in steps, and then returns what `then(job)` does.
-  template <typename F>
-  bool work_through(std::unique_ptr<BatchJob> job, const Context& context, F then);
+  // These take over once the job's calls of held regions are done.
+  Progress end_batch(std::unique_ptr<BatchJob> job, const v1::BatchRequest& request, const Context& context,
+                     Done<v1::BatchResponse> done);
+  void end_share(std::unique_ptr<BatchJob> job, Done<v1::BatchResponse> done);
+  Result<std::unique_ptr<BatchJob>> begin_share(const pb::ShareRequest& share, StagedPtr staged,
+                                                const Context& context);
   // Nothing if the call should fail instead.
   std::optional<Duration> pause_before(int restart, Instant deadline) const;
 
@@ -57,7 +63,6 @@ class Engine {
   overlay::Search search_;
   Replier replier_;
   client::Balancer replicas_;
-  Step step_;
   net::Scope scope_;
 };
 
