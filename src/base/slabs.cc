@@ -1,6 +1,7 @@
 #include "base/slabs.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -187,7 +188,11 @@ std::vector<size_t> withdraw_idle_slabs(RowStack& stack) {
 
 void open_slabs(size_t most_bytes) {
   KESTREL_CHECK(slabs::size == 0);
-  const size_t bytes = std::min(most_bytes, kMostSlabs * kSlabBytes);
+  // All of their addresses are taken at once, and count against any limit on those.
+  constexpr size_t kAddressesOverSlabs = 32;
+  rlimit addresses{};
+  getrlimit(RLIMIT_AS, &addresses);
+  const size_t bytes = std::min({most_bytes, kMostSlabs * kSlabBytes, addresses.rlim_cur / kAddressesOverSlabs});
   void* const start = mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   // Only the rows of slabs that are used take memory.
   all_rows = static_cast<Row*>(std::calloc(bytes / kSlabBytes * kMostRowsInSlab, sizeof(Row)));

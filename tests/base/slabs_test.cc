@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -141,6 +143,24 @@ TEST_F(Slabs, LoseAndShareNoBlockWhileThreadsFreeEachOthersAndSlabsAreReleased) 
   std::ranges::for_each(handed_over, check_and_give);
   release_all();
   EXPECT_EQ(count_room(64), room);
+}
+
+TEST(SlabsDeathTest, LeaveMostOfALimitedAddressSpaceToOthers) {
+  size_t pages = 0;
+  std::ifstream{"/proc/self/statm"} >> pages;
+  constexpr size_t kLimit = size_t{1} << 30;
+  if (pages * getpagesize() > kLimit * 16) GTEST_SKIP() << "a sanitizer's own addresses exceed any useful limit";
+  // The child starts afresh, as slabs can be opened only once.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto has_room = [] {
+    const rlimit limit{kLimit, kLimit};
+    setrlimit(RLIMIT_AS, &limit);
+    open_slabs();
+    const SlabUser user;
+    return take_from_slabs(64) != nullptr &&
+           mmap(nullptr, kLimit / 2, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED;
+  };
+  EXPECT_EXIT(_exit(has_room() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
