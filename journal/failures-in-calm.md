@@ -51,6 +51,7 @@ Two nodes got 3,400 single matching calls a second and as many in rounds, with r
 | Their p99, ms | None | 35, 12, 12 |
 | Calls of rounds that were refused | 2,600, 3,000, 3,200 | 0, 0, 0 |
 
+Only [bodies that are surely a round's](bugs/load-short-batch-waits-for-long-one.md) are decoded in turn, and none in JSON.
 A batch that is only to be passed on now waits for its turn on the first node too. It then [goes by its age](batches-in-order.md) on the second, so it does not wait twice.
 
 ## All three together

@@ -373,11 +373,13 @@ void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> 
 void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::Message& request,
                            const query::Context& context, Callback<void(query::Context)> then) {
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
-  const bool is_round =
+  const bool is_matching =
       context.urgency >= query::Urgency::kMatching && exchange->request().target == client::kBatch.path;
   const size_t bytes = exchange->request().body.size();
-  queries_->run_in_bulk(*exchange, context,
-                        is_round ? query::workload_of_decoding_round(bytes) : query::workload_of_decoding(bytes, false),
+  const query::Workload workload = is_matching && query::is_surely_round(exchange->request())
+                                       ? query::workload_of_decoding_round(bytes)
+                                       : query::workload_of_decoding(bytes, is_matching);
+  queries_->run_in_bulk(*exchange, context, workload,
                         [&scope, exchange, &request, context = context, then = std::move(then)](
                             const Result<query::Engine*>& engine, const query::Context& own) mutable {
                           const Result<> decoded =

@@ -287,7 +287,7 @@ TEST(Costs, ARoundsBodiesAreDecodedAmongTheBatchesAndHoldUpNoPlace) {
   const Workload round = workload_of_decoding_round(400'000);
   EXPECT_EQ(costs.lane_of(round), BulkLane::kSmallCalls);
   EXPECT_EQ(costs.gives_way_for(round), 0s);
-  EXPECT_EQ(costs.lane_of(workload_of_decoding_round(30'000'000)), BulkLane::kMedium);
+  EXPECT_EQ(costs.lane_of(workload_of_decoding(30'000'000, true)), BulkLane::kMedium);
 }
 
 TEST(Costs, StepsFaresAndWideMatchingCallsShareNoLaneWithLongIsochrones) {

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "client/methods.h"
 #include "net/json.h"
+#include "query/engine/costs.h"
 
 namespace kestrel::query {
 namespace {
@@ -88,6 +89,41 @@ TEST(Glance, ALargeBatchIsExemptFromTheLineOnlyIfItHasMatchingCalls) {
     for (const net::Request& request : in_both_encodings(client::kBatch.path, batch))
       EXPECT_EQ(urgency_at_a_glance(request), sources == 1 ? Urgency::kBulk : Urgency::kExempt);
   }
+}
+
+// Any other would wait for a long batch to end, just to be decoded.
+TEST(Glance, TakesABatchForARoundOnlyIfItWillRunAmongTheBatches) {
+  int rounds = 0;
+  for (uint64_t seed = 0; seed < 1'000; ++seed) {
+    Random random{seed, 0};
+    const auto one_of = [&](std::initializer_list<int> sizes) { return *(sizes.begin() + random.below(sizes.size())); };
+    v1::BatchRequest batch;
+    const auto add_call = [&](int sources, int targets, int via) {
+      v1::MatrixRequest& matrix = *batch.add_calls()->mutable_matrix();
+      while (matrix.sources_size() < sources) matrix.add_sources()->set_lon(1);
+      while (matrix.targets_size() < targets) matrix.add_targets()->set_lon(1);
+      for (int added = 0; added < via; ++added) matrix.mutable_sources(added % sources)->add_via()->set_lat(1);
+    };
+    const int sources = one_of({2, 6, 7, 50, 55, 56, 100});
+    for (int left = one_of({1, 4, 7, 8, 9, 32, 33, 64, 65}); left > 0; --left) add_call(sources, 1, 0);
+    const bool is_plain = random.chance(0.4);
+    if (!is_plain && random.chance(0.1)) batch.add_calls()->mutable_route()->set_with_steps(true);
+    if (!is_plain) add_call(one_of({1, 51, 100, 101}), one_of({1, 1, 2}), one_of({0, 100, 101}));
+
+    net::Request request = net::encode_request(client::kBatch.path, batch);
+    const bool runs_there = client::is_bulk(batch) && CostMeter{}.lane_of(workload_of(batch)) == BulkLane::kSmallCalls;
+    const bool is_round = is_surely_round(request);
+    EXPECT_TRUE(is_round == runs_there || (!is_round && !is_plain)) << "seed " << seed;
+    rounds += is_round ? 1 : 0;
+
+    net::Request short_try = request;
+    short_try.headers.add(client::kOnlySmallHeader, "1");
+    EXPECT_FALSE(is_surely_round(short_try));
+    request.body.pop_back();
+    request.body.shrink_to_fit();
+    EXPECT_FALSE(is_surely_round(request));
+  }
+  EXPECT_GT(rounds, 100);
 }
 
 TEST(Glance, KnowsAMatchingCallInOsrmsForm) {

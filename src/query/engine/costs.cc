@@ -77,9 +77,7 @@ Workload workload_of_decoding(size_t bytes, bool is_matching) {
 }
 
 Workload workload_of_decoding_round(size_t bytes) {
-  Workload workload = workload_of_decoding(bytes, true);
-  if (workload.nominal_cost <= kLongestShortCall) workload.kind = Kind::kSmallCalls;
-  return workload;
+  return {Kind::kSmallCalls, workload_of_decoding(bytes, true).nominal_cost, true};
 }
 
 Duration CostMeter::cost_of(const Workload& workload) const {
@@ -95,8 +93,8 @@ BulkLane CostMeter::lane_of(const Workload& workload) const {
                                       : BulkLane::kLong;
 }
 
-// A round's bodies are passed on in the lane of long Places. If they gave way by their cost, a flood of those would
-// keep every round from starting.
+// A round's bodies are passed on, and some are decoded, in the lane of long Places. If they gave way by their cost, a
+// flood of those would keep every round from starting.
 Duration CostMeter::gives_way_for(const Workload& workload) const {
   if (workload.is_matching && workload.kind != Kind::kBatch) return 0s;
   return workload.kind == Kind::kSmallCalls ? kBatchesGiveWayFor : kGivingWayToCost * cost_of(workload);

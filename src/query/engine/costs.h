@@ -37,8 +37,8 @@ Workload workload_of(const pb::BlockRequest& request);
 Workload workload_of(const auto& /*piece*/) { return {}; }
 // Estimates the work of reading a large body, or of passing it on.
 Workload workload_of_decoding(size_t bytes, bool is_matching);
-// Likewise for reading a batch of matching calls. That waits its turn among the batches, since a whole round's bodies
-// would hold up every Place, and take several times their memory until they are begun.
+// Likewise for reading a batch that is sure to run among those of small calls. It waits its turn there, since a whole
+// round's bodies would hold up every Place, and take several times their memory until they are begun.
 Workload workload_of_decoding_round(size_t bytes);
 
 // Each lane has threads of its own, among which the kernel shares out the cores in slices of a millisecond or so. A

@@ -29,6 +29,27 @@ bool is_matching_in_proto(std::string_view body, bool is_batch) try {
   return false;
 }
 
+// Returns how many sources the call has, if it is a matrix with one target that cannot be a large call.
+std::optional<uint32_t> sources_of_small_call(protozero::pbf_reader call) {
+  constexpr uint32_t kMostStarts = 100;
+  if (!call.next(v1::BatchCall::kMatrixFieldNumber, kNested)) return std::nullopt;
+  protozero::pbf_reader matrix = call.get_message();
+  uint32_t sources = 0, targets = 0, via = 0;
+  while (matrix.next()) {
+    if (matrix.tag_and_type() == protozero::tag_and_type(v1::MatrixRequest::kSourcesFieldNumber, kNested)) {
+      ++sources;
+      for (protozero::pbf_reader point = matrix.get_message(); point.next(v1::Point::kViaFieldNumber); point.skip())
+        ++via;
+    } else {
+      targets +=
+          matrix.tag_and_type() == protozero::tag_and_type(v1::MatrixRequest::kTargetsFieldNumber, kNested) ? 1 : 0;
+      matrix.skip();
+    }
+  }
+  if (call.next() || targets != 1 || sources > kMostStarts || via > kMostStarts) return std::nullopt;
+  return sources;
+}
+
 // What follows the first `key`, or nothing.
 std::string_view text_after(std::string_view text, std::string_view key) {
   const auto* found = static_cast<const char*>(memmem(text.data(), text.size(), key.data(), key.size()));
@@ -78,6 +99,24 @@ bool is_matching_call(const net::Request& request) {
 Urgency urgency_at_a_glance(const net::Request& request) {
   if (has_large_body(request)) return is_matching_call(request) ? Urgency::kExempt : Urgency::kBulk;
   return is_matching_call(request) ? Urgency::kMatching : Urgency::kOrdinary;
+}
+
+bool is_surely_round(const net::Request& request) try {
+  constexpr size_t kMostBytes = 2 << 20;
+  constexpr uint32_t kSourcesInUnitOfWork = 7;
+  if (request.target != client::kBatch.path || !request.has_type(net::kProtoType) || request.body.size() > kMostBytes ||
+      request.headers.find(client::kOnlySmallHeader))
+    return false;
+  uint32_t least_work = 0;
+  protozero::pbf_reader batch{request.body.data(), request.body.size()};
+  while (batch.next(v1::BatchRequest::kCallsFieldNumber, kNested)) {
+    const std::optional<uint32_t> sources = sources_of_small_call(batch.get_message());
+    if (!sources) return false;
+    least_work += 1 + *sources / kSourcesInUnitOfWork;
+  }
+  return least_work > client::kMostQuickWork;
+} catch (const protozero::exception&) {
+  return false;
 }
 
 bool has_large_body(const net::Request& request) {

@@ -12,4 +12,8 @@ Urgency urgency_at_a_glance(const net::Request& request);
 // matching call with trails may have 800 kB.
 bool has_large_body(const net::Request& request);
 
+// True only for a batch that, once decoded, is sure to wait its turn among the large batches of small calls. It knows
+// those that rounds send: up to 2 MiB of protobuf, in which each call has one target.
+bool is_surely_round(const net::Request& request);
+
 }  // namespace kestrel::query
