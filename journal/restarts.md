@@ -15,6 +15,7 @@ The planner did not know what a node had on its disk. It dealt a restarted node 
 | Until it has loaded them, it is given nothing else | Nodes come back one by one, and the first would be given the regions of all |
 | Those that filled its gap let go once it serves, in whichever team they are | Third copies in other zones used to stay for ten minutes |
 | A node of 2 M segments or more that is told to stop is awaited for a minute | Its teammates loaded a third of the map, only to drop it seconds later |
+| It keeps its seat in its team meanwhile | [Its team took another's spare member](bugs/t-nodes-restart-regroups-teams-and-others-load.md), and both loaded regions |
 
 A region is left without a new copy only while two others have it, apart from each other in machine and zone. A second loss ends the wait at once, and so does a new node.
 A node that is killed is not awaited, as nothing says that it will be back. **The cost of the wait is that a region has two replicas during a restart, where it had three.** A drain still keeps three.

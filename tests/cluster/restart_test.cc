@@ -1,6 +1,7 @@
 // Nodes that come back get the regions that they had, and the others load no more than they must.
 #include <gmock/gmock.h>
 
+#include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
 
 namespace kestrel::cluster {
@@ -17,30 +18,46 @@ std::string name(int node) { return fmt::format("query-{}", node); }
 
 uint64_t segments_of(const std::vector<RegionId>& regions) { return regions.size() * kRegionSegments; }
 
-// A platform's nine query nodes, with few calls.
+// A platform's query nodes, with few calls.
 class Platform : public SimulatedCluster {
  public:
-  Platform(uint64_t seed, uint64_t max_segments, const std::string& zones)
+  Platform(uint64_t seed, uint64_t max_segments, const std::string& zones, int nodes = kNodes)
       : SimulatedCluster(seed, {.traffic = 3,
-                                .query = kNodes,
+                                .query = nodes,
                                 .regions = 30,
                                 .max_segments = max_segments,
                                 .largest_metro = UINT32_MAX,
                                 .largest_region = kRegionSegments,
                                 .zones = zones,
-                                .loading_a_segment = 300ns}) {
+                                .loading_a_segment = 300ns}),
+        nodes(nodes) {
     offer_load(0.05);
     world.run_for(30s);
     loaded_segments = fetched_segments = 0;
   }
 
   std::vector<std::vector<RegionId>> holdings() const {
-    std::vector<std::vector<RegionId>> all(kNodes);
-    for (int node = 0; node < kNodes; ++node) all[node] = view().regions_of(name(node));
+    std::vector<std::vector<RegionId>> all(nodes);
+    for (int node = 0; node < nodes; ++node) all[node] = view().regions_of(name(node));
+    return all;
+  }
+  std::vector<TeamId> teams() const {
+    std::vector<TeamId> all(nodes);
+    for (int node = 0; node < nodes; ++node) all[node] = view().find(name(node))->team();
     return all;
   }
   bool serves_all(int node) const {
     return replicas_on(name(node)) > 0 && replicas_on(name(node)) == view().regions_of(name(node)).size();
+  }
+  // Whether some region of the node has all its other replicas in one zone.
+  bool is_needed_for_zones(int node) const {
+    return std::ranges::any_of(view().regions_of(name(node)), [&](RegionId region) {
+      std::set<std::string> zones;
+      for (const NodeIndex index : view().replicas(region)) {
+        if (view().node(index).name() != name(node)) zones.insert(view().node(index).zone());
+      }
+      return zones.size() < 2 && !zones.contains("");
+    });
   }
   size_t fewest_replicas() const {
     size_t fewest = SIZE_MAX;
@@ -70,7 +87,85 @@ class Platform : public SimulatedCluster {
     world.run_for(20s);
     loaded_segments = fetched_segments = 0;
   }
+
+  const int nodes;
 };
+
+// Its teams are of any size. It has room for three copies of the map even without the nodes that are `to_lose`.
+Platform random_platform(Random& random, int nodes, int to_lose) {
+  const double share = random.uniform(std::min(1.0, 3.5 / (nodes - to_lose)), 1.1);
+  const std::string zones = random.chance(0.5) ? "abc" : "";
+  return {random.below(1000), static_cast<uint64_t>(share * kMapSegments), zones, nodes};
+}
+
+TEST(Restarts, InAClusterOfAnySizeNoOtherNodeLoadsAnythingAndTheTeamsStay) {
+  for (const uint64_t seed : simulation::seeds(2)) {
+    Random random{seed};
+    for (int nodes = 3; nodes <= 16; ++nodes) {
+      Platform cluster = random_platform(random, nodes, 0);
+      cluster.world.run_for(30s);
+      const auto holdings = cluster.holdings();
+      const auto teams = cluster.teams();
+      for (int restarts = 0; restarts < 3; ++restarts) {
+        const int node = static_cast<int>(random.below(nodes));
+        if (cluster.is_needed_for_zones(node)) continue;
+        SCOPED_TRACE(fmt::format("seed {}, node {} of {}, zone '{}', room {}", seed, node, nodes,
+                                 cluster.view().find(name(node))->zone(),
+                                 cluster.view().find(name(node))->max_segments()));
+        cluster.loaded_segments = 0;
+        cluster.stop(node);
+        cluster.world.run_for(random.below(3) * 10s);
+        cluster.start(node);
+        cluster.world.run_for(5s);
+        EXPECT_EQ(cluster.loaded_segments, segments_of(holdings[node]));
+        EXPECT_EQ(cluster.teams(), teams);
+        ASSERT_EQ(cluster.holdings(), holdings);
+      }
+      EXPECT_EQ(cluster.misrouted, 0);
+    }
+  }
+}
+
+TEST(Restarts, ADrainLeavesThreeReplicasThoughAnotherNodeIsAwaited) {
+  for (const uint64_t seed : simulation::seeds(2)) {
+    Random random{seed};
+    for (int nodes = 6; nodes <= 14; ++nodes) {
+      Platform cluster = random_platform(random, nodes, 2);
+      const int stopped = static_cast<int>(random.below(nodes));
+      const std::string drained = name(static_cast<int>((stopped + 1 + random.below(nodes - 1)) % nodes));
+      SCOPED_TRACE(fmt::format("seed {}, {} nodes, {} stops, {} drains", seed, nodes, stopped, drained));
+      cluster.stop(stopped);
+      const std::vector<RegionId> regions = cluster.view().regions_of(drained);
+      pb::DrainRequest request;
+      request.set_node(drained);
+      ASSERT_TRUE(cluster.call("ingest-0", kDrain, request));
+      const auto is_short = [&](RegionId region) {
+        return !cluster.view().is_replica(drained, region) && cluster.view().replicas(region).size() < 3;
+      };
+      EXPECT_FALSE(cluster.world.run_until([&] { return std::ranges::any_of(regions, is_short); }, 45s));
+      EXPECT_THAT(cluster.view().regions_of(drained), testing::IsEmpty());
+    }
+  }
+}
+
+TEST(Restarts, AClusterOfAnySizeIsSoonWholeIfItLosesANodeWhileAnotherIsAwaitedOrThatOneStaysAway) {
+  for (const uint64_t seed : simulation::seeds(1)) {
+    Random random{seed};
+    for (int nodes = 6; nodes <= 14; ++nodes) {
+      Platform cluster = random_platform(random, nodes, 2);
+      const int stopped = static_cast<int>(random.below(nodes));
+      const std::string lost = name(static_cast<int>((stopped + 1 + random.below(nodes - 1)) % nodes));
+      SCOPED_TRACE(fmt::format("seed {}, {} nodes, {} stops, {} is lost", seed, nodes, stopped, lost));
+      cluster.stop(stopped);
+      const std::vector<RegionId> regions = cluster.view().regions_of(lost);
+      cluster.machine(lost).kill();
+      cluster.world.run_for(35s);
+      for (const RegionId region : regions) EXPECT_GE(cluster.view().replicas(region).size(), 2);
+      cluster.world.run_for(50s);
+      EXPECT_TRUE(cluster.is_whole());
+    }
+  }
+}
 
 TEST(Restarts, ARollingRestartLoadsEachNodesOwnRegionsOnceAndNothingElse) {
   for (const uint64_t seed : simulation::seeds(1)) {

@@ -65,8 +65,13 @@ void MapPlanner::plan(Members living, SnapshotId in_service, bool is_cut_off, In
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(insiders_among(living), now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
-  if (!placed_.empty()) teams_.plan(living, region_sizes(), is_cut_off, now);
-  for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, in_service, now);
+  Team awaited;
+  for (auto& [id, placed] : placed_) {
+    Team own = placed.placement.observe(living, in_service, now);
+    if (id == served_) awaited = std::move(own);
+  }
+  if (!placed_.empty()) teams_.plan(living, awaited, region_sizes(), is_cut_off, now);
+  for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, now);
   plan_owners(living, now);
 }
 

@@ -24,8 +24,12 @@ std::vector<const Member*> workers_among(Members living, pb::Role role, MapKey m
 Placement::Placement(const pb::MapShape& shape, Instant now)
     : map_(key_of_map(shape.map())), replicas_(map_, sizes_in(shape)), owners_(map_, sizes_in(shape), now) {}
 
-void Placement::plan(Members living, const Teams& teams, SnapshotId due, Instant now) {
-  replicas_.plan(workers_among(living, pb::QUERY, map_), teams, due, now);
+Team Placement::observe(Members living, SnapshotId due, Instant now) {
+  return replicas_.observe(workers_among(living, pb::QUERY, map_), due, now);
+}
+
+void Placement::plan(Members living, const Teams& teams, Instant now) {
+  replicas_.plan(workers_among(living, pb::QUERY, map_), teams, now);
   judge_readiness(now);
 }
 

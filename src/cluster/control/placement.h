@@ -15,8 +15,9 @@ class Placement {
  public:
   Placement(const pb::MapShape& shape, Instant now);
 
-  // One step. See ReplicaPlanner::plan.
-  void plan(Members living, const Teams& teams, SnapshotId due, Instant now);
+  // The two halves of a step. See ReplicaPlanner.
+  Team observe(Members living, SnapshotId due, Instant now);
+  void plan(Members living, const Teams& teams, Instant now);
   // Likewise OwnerPlanner::plan. It leaves the room that another map may have.
   void plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now);
   // Call it once every map's owners are planned. Unless they are wanted, it has none.

@@ -12,7 +12,7 @@ ReplicaPlanner::ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segm
   }
 }
 
-void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Instant now) {
+Team ReplicaPlanner::observe(Members nodes, SnapshotId due, Instant now) {
   const std::map<const Member*, uint64_t> before = std::exchange(starts_, {});
   for (const Member* member : nodes) {
     starts_[member] = member->start;
@@ -23,7 +23,28 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     for (const Holder& holder : set.holders) given[holder.member] += set.segments;
   }
   for (ReplicaSet& set : regions_) set.observe(due, given, now);
+  return awaited(nodes, now);
+}
 
+Team ReplicaPlanner::awaited(Members nodes, Instant now) {
+  std::map<const Member*, std::vector<const ReplicaSet*>> missed_by;
+  for (const ReplicaSet& set : regions_) {
+    for (const auto& [name, absence] : set.absences) {
+      if (now < absence.awaited_until) missed_by[absence.member].push_back(&set);
+    }
+  }
+  Team all;
+  if (missed_by.empty()) return all;
+  const Ledger ledger{regions_, nodes, now};
+  for (const auto& [member, sets] : missed_by) {
+    // One that is back, but still lacks this map, is no longer absent.
+    if (member->alive && !member->report.stopping()) continue;
+    if (std::ranges::all_of(sets, [&](auto* set) { return ledger.awaits_holder(*set); })) all.push_back(member);
+  }
+  return all;
+}
+
+void ReplicaPlanner::plan(Members nodes, const Teams& teams, Instant now) {
   Ledger ledger{regions_, nodes, now};
   if (!repacking_.step(ledger)) place(ledger, teams);
   for (ReplicaSet& set : regions_) {

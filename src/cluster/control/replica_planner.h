@@ -16,12 +16,16 @@ class ReplicaPlanner {
  public:
   ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments);
 
-  // One step. `nodes` are the live query nodes that have the map.
-  void plan(Members nodes, const Teams& teams, SnapshotId due, Instant now);
+  // The first half of a step, which takes in the reports. `nodes` are the live query nodes that have the map. Returns
+  // the nodes that have stopped, and whose regions can all wait for them.
+  Team observe(Members nodes, SnapshotId due, Instant now);
+  // The second half, once the teams are planned.
+  void plan(Members nodes, const Teams& teams, Instant now);
 
   const IdVector<RegionId, ReplicaSet>& regions() const { return regions_; }
 
  private:
+  Team awaited(Members nodes, Instant now);
   void place(Ledger& ledger, const Teams& teams);
   void welcome(const Member& newcomer, Instant now);
   std::vector<RegionId> former_regions(const Member& newcomer) const;

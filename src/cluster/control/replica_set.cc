@@ -84,6 +84,7 @@ void ReplicaSet::note_absences(const std::map<const Member*, double>& given, Ins
 
 void ReplicaSet::note_absence(const Holder& holder, Duration awaited_for, Instant now) {
   absences[holder.member->node.name()] = {
+      .member = holder.member,
       .since = holder.missed_since.value_or(now),
       .awaited_until = now + awaited_for,
       .last_served = holder.loaded_at ? std::nullopt : std::optional{holder.last_served}};

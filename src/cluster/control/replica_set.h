@@ -53,6 +53,8 @@ struct Holder {
 
 // A node that held a region when it stopped or was lost.
 struct Absence {
+  // Valid until `awaited_until`.
+  const Member* member = nullptr;
   Instant since;
   // No other node is given its copy before this instant, if enough others remain.
   Instant awaited_until;

@@ -66,11 +66,14 @@ bool have_room_for(Members nodes, std::span<const double> sizes) {
   return fit_in(std::move(rooms), sizes);
 }
 
-void Teams::plan(Members living, std::vector<RegionSizes> maps, bool is_cut_off, Instant now) {
+void Teams::plan(Members living, Members awaited, std::vector<RegionSizes> maps, bool is_cut_off, Instant now) {
   is_cut_off_ = is_cut_off;
   maps_ = std::move(maps);
+  // Once the teams have been planned without a node, its seat is gone.
+  Team absent;
+  std::ranges::copy_if(awaited, std::back_inserter(absent), [&](const Member* one) { return seated_.contains(one); });
   std::map<TeamId, Team> planned;
-  const std::map<std::string, Team> camps = seat_in_camps(living);
+  const std::map<std::string, Team> camps = seat_in_camps(living, absent);
   if (!camps.empty()) weigh_copies(camps, now);
   for (const auto& [name, camp] : camps) {
     const size_t least_teams = camps.size() > 1 ? 1 : kLeastReplicas;
@@ -79,6 +82,12 @@ void Teams::plan(Members living, std::vector<RegionSizes> maps, bool is_cut_off,
     planned.merge(teams_);
   }
   teams_ = std::move(planned);
+  seated_.clear();
+  for (auto& [id, team] : teams_) {
+    seated_.insert(team.begin(), team.end());
+    for (const Member* member : absent) std::erase(team, member);
+  }
+  std::erase_if(teams_, [](const auto& entry) { return entry.second.empty(); });
   ids_.clear();
   for (const Member* member : living) ids_.push_back(seats_[member].team);
 }
@@ -132,23 +141,30 @@ bool Teams::is_enough(const Team& team) const {
   return !team.empty() && std::ranges::all_of(maps_, [&](const RegionSizes& sizes) { return can_hold(team, sizes); });
 }
 
-// Each node keeps its seat, unless its team has stayed with another camp. The camps leave out nodes that are draining.
-std::map<std::string, Teams::Team> Teams::seat_in_camps(Members living) {
+// Each node keeps its seat, unless its team has stayed with another camp. The camps leave out nodes that are draining,
+// but for the `absent`, which are planned for as if they were still there.
+std::map<std::string, Teams::Team> Teams::seat_in_camps(Members living, Members absent) {
+  Team members{living.begin(), living.end()};
+  for (const Member* member : absent) {
+    const auto by_name = [](const Member* one) -> const std::string& { return one->node.name(); };
+    if (!member->alive) members.insert(std::ranges::lower_bound(members, by_name(member), {}, by_name), member);
+  }
   const std::map<const Member*, Seat> before = std::exchange(seats_, {});
   std::map<std::string_view, Team> zones;
-  for (const Member* member : living) {
+  for (const Member* member : members) {
     if (member->node.role() != pb::QUERY) continue;
     const auto known = before.find(member);
     seats_[member] = known != before.end() ? known->second : Seat{member->node.team(), ++joinings_};
     // Nodes that come back one by one are put together for a moment, but their regions fit the teams that they had.
     if (member->report.has_last_share()) seats_[member].team = member->report.last_share().team();
-    if (!member->node.draining()) zones[member->node.zone()].push_back(member);
+    if (!member->node.draining() || std::ranges::count(absent, member) > 0)
+      zones[member->node.zone()].push_back(member);
   }
   camps_of_ids_.clear();
   std::map<std::string, Team> camps;
-  for (const auto& [zone, members] : zones) {
-    const std::string camp{is_enough(members) ? zone : ""};
-    for (const Member* member : members) {
+  for (const auto& [zone, in_zone] : zones) {
+    const std::string camp{is_enough(in_zone) ? zone : ""};
+    for (const Member* member : in_zone) {
       Seat& seat = seats_[member];
       seat.camp = camp;
       if (!claim(seat.team, seat)) seat.team = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/control/copy_budget.h"
@@ -31,12 +32,13 @@ class Teams {
   using Team = std::vector<const Member*>;
   using RegionSizes = std::vector<double>;
 
-  // `maps` has the sizes of the regions of each map that a team must be able to hold, the largest first.
-  void plan(Members living, std::vector<RegionSizes> maps, bool is_cut_off, Instant now);
+  // `maps` has the sizes of the regions of each map that a team must be able to hold, the largest first. The nodes
+  // that are `awaited` keep their seats, so that no others move to fill them.
+  void plan(Members living, Members awaited, std::vector<RegionSizes> maps, bool is_cut_off, Instant now);
   // The nodes that are missing may then be well, beyond the cut. So those here make no further copies of the map.
   bool is_cut_off() const { return is_cut_off_; }
 
-  // Without the nodes that are draining.
+  // Without the nodes that are draining or awaited.
   const std::map<TeamId, Team>& all() const { return teams_; }
   // A node that is draining stays in its last team, since it still takes calls. 0 for a node in none.
   TeamId of(const Member& member) const { return member.index < ids_.size() ? ids_[member.index] : 0; }
@@ -49,7 +51,7 @@ class Teams {
   };
 
   bool is_enough(const Team& team) const;
-  std::map<std::string, Team> seat_in_camps(Members living);
+  std::map<std::string, Team> seat_in_camps(Members living, Members absent);
   void weigh_copies(const std::map<std::string, Team>& camps, Instant now);
   void plan_camp(const Team& camp);
   Team regroup(const Team& camp);
@@ -68,6 +70,8 @@ class Teams {
   size_t most_teams_ = 0;
   std::map<const Member*, Seat> seats_;
   std::map<TeamId, std::string> camps_of_ids_;
+  // The members of the last plan's teams, with those that were awaited.
+  std::set<const Member*> seated_;
   uint64_t joinings_ = 0;
   std::map<TeamId, Team> teams_;
   std::vector<TeamId> ids_;  // By the nodes' indexes.

@@ -74,15 +74,22 @@ double Ledger::mean_load(const Team& team) const {
   return sum / static_cast<double>(team.size());
 }
 
-// A node that is new has most likely come in the other's place.
+// A node that is new has most likely come in the other's place. One that is drained by order leaves three replicas.
 bool Ledger::awaits_holder(const ReplicaSet& set) const {
   const auto is_awaited = [&](const auto& absence) { return now_ < absence.second.awaited_until; };
   if (has_new_taker_ || std::ranges::none_of(set.absences, is_awaited)) return false;
+  const auto is_drained = [](const Holder& one) { return one.drains && !one.member->report.stopping(); };
+  if (std::ranges::any_of(set.holders, is_drained)) return false;
   const auto is_spread = [&](const Domains& domains) {
     return set.spread_over(domains).size() >= std::min(kLeastWhileAwaiting, domains.enough);
   };
   const size_t loaded = std::ranges::count_if(set.holders, [](auto& one) { return one.counts() && one.loaded_at; });
   return loaded >= kLeastWhileAwaiting && is_spread(zones_) && is_spread(machines_);
+}
+
+bool Ledger::has_restart() const {
+  return std::ranges::any_of(stock_, &Stock::is_returning) ||
+         std::ranges::any_of(regions_, [&](const ReplicaSet& set) { return awaits_holder(set); });
 }
 
 bool Ledger::may_take(const Member* member, const ReplicaSet& set) const {

@@ -60,6 +60,8 @@ class Ledger {
   double mean_load(const Team& team) const;
   // Whether the region can do without a new copy for now, as a node that has stopped is likely to bring one back.
   bool awaits_holder(const ReplicaSet& set) const;
+  // Whether some node is awaited, or has come back and is loading its regions.
+  bool has_restart() const;
   // A node that still reports a region is about to drop it, and its report would pass for having loaded it again. One
   // that has come back loads its own regions first, as the nodes that had the others may be about to come too.
   bool may_take(const Member* member, const ReplicaSet& set) const;

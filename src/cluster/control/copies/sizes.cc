@@ -92,8 +92,9 @@ bool deal_runs(Ledger& ledger) {
 }
 
 void even_out_sizes(Ledger& ledger) {
-  // Members that stand in for a node which has come back are about to have room.
-  const bool waits = std::ranges::any_of(ledger.takers(), [&](auto* one) { return ledger.stock(one).is_returning; });
+  // Members that stand in for a node which has come back are about to have room. And while one is awaited, a
+  // region that seems to have one copy in its team may have two.
+  const bool waits = ledger.has_restart();
   for (const Member* member : ledger.team()) {
     const auto is_crowded = [&] { return !waits && ledger.stock(member).kept > ledger.fair_limit(member); };
     for (ReplicaSet* set : is_crowded() ? least_needed_first(ledger, member) : std::vector<ReplicaSet*>{}) {
