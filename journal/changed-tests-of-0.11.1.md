@@ -56,3 +56,27 @@ A test that was wrong may be replaced only by one as strict, and someone who did
 | `BROKEN_OFF` in `harness.py` | Calls to a node that may be down take a cut reply or handshake for no answer too |
 | `chart_test.py`, `containers.py`, `bench/node_start`, the harnesses | Set-up has moved, and they accept a disk with no journal. `UnsafeDisk` tests the refusal |
 | `item_limit_test.cc`, `archive_test.cc`, `closures.h`, `fed_towns.cc`, `simulated_cluster.cc`, `machine.cc`, `nodes.py` | They follow new names and signatures, or gain an ability. The simulated riders have ids of their own |
+
+## The second stage
+
+Another model, which wrote none of these changes, read every altered or deleted line in `tests/` and `bench/counts.json` from the work on speed, and the last five changes of the first stage. These verdicts are by reading too.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `places_in_reach_test.cc` | Was weaker | Its cases had an old place, and came to have one of unknown age, so nothing showed that an old place on the way is never missed. **The reader put that back.** Each case now runs with both, which must agree |
+| `Budget.MemoryComesBackOnlyAfterAWhile` | Weaker, by design | Memory must stay away for 25 s, where it was 40. A new test demands it back after 32 s, and the two later moments are the same |
+| `MemoryBudget.GrantsOnlyWhatFits*` | Weaker, by design | Labels may exceed the limit by the loan, and other uses by no more than labels hold of it. Half of the steps have no loan, and so the old bound |
+| `LengthsTakeNoMemoryThatAnotherRegionsLabelsCanUse`, now `LengthsGiveWayToTheLabelsOfABusierRegion` | Weaker, by design | Lengths had to yield to a slightly quieter region's labels, and now to those of one that is nine times as busy. They must be gone afterwards, which is new. `label_choice_test.cc` pins the new order |
+| `MeasuredMemory.LengthsGiveWayFirst*` | As strict | It still pins the very snapshot at which lengths return, which is now the seventh and not the tenth |
+| `Labelling.MakesLabelsThatRepayOnlyPart*`, and `LabelDemand.*` | As strict | The first has the same expectations for a quarter of the rate of calls, as labels are priced lower. The second sums a saving that now has two parts, and gains a case |
+| `StoreStory.ABatchThatOneRegionHasRead*` | As strict | It no longer demands that the first read stops short, which was never promised. The two reads must give the batch exactly once and reach the end, which is new |
+| `pairs_test.cc`, `engine_test.cc`, `cluster/simulated_cluster.cc` | As strict | They follow new names, take a batch's steps, and keep a node's share. No assertion has changed |
+| `overlay/property_test.cc` | Stricter | `best_stop` could decline, and must now answer whenever a stop can be reached. Both searches must name their regions. A quarter of the best stops are asked without lengths |
+| `undated_places_test.cc` | Stricter | An expected failure has become a demand, and two cases must still measure |
+| `bench/counts.json` | Stricter | Seven budgets fell, and none rose |
+| `Allowances.ClientsGetOnlyWhatTheNodesMemoryLeaves` | As strict, for a new rule | A lone large answer now always passes. The same bound, of 27 MiB and not 28, is tried on two answers together |
+| `QueryWitnesses.OneOnTheSameHost*` | Stricter | The same three expectations also hold for a node that knows only its machine |
+| `DefaultAnchor.QueryNodesThatBecameVoters*` | Stricter | An expected failure has become a demand, and the closures are checked |
+| `ingest/fork.h` | As strict | It takes a feature level, and the defaults are those that it had |
+| `kept_members_test.py` | As strict | It exempts two more members of `Places`. The reader followed their uses: `arrivals_` is emptied by both steps that fill it, and `late_queues_` is set in each estimate before it is read |
+| `live_map_browser.js` | Stricter | The other node must still show the same address, which must now also name the map's centre |

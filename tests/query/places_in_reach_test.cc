@@ -24,10 +24,14 @@ snapshot::PlaceIndex::Oldest date(const std::map<Square, std::optional<Instant>>
   return places.oldest_of(std::array{source, target}, found);
 }
 
+// A place counts alike whether it is old or of unknown age.
 bool counts(Square dead, Coordinate source, Coordinate target, double length_m) {
   std::map<Square, std::optional<Instant>> times{{Square::at(source), kNow}, {Square::at(target), kNow}};
+  times[dead] = kNow - 1h;
+  const bool ages = date(times, source, target, length_m).as_of == kNow - 1h;
   times[dead] = std::nullopt;
-  return date(times, source, target, length_m).unknown.has_value();
+  EXPECT_EQ(date(times, source, target, length_m).unknown.has_value(), ages);
+  return ages;
 }
 
 TEST(PlacesInReach, APlaceOfUnknownAgeHidesNoOldOne) {
