@@ -10,7 +10,6 @@ namespace {
 
 // Fixes that are closer together are not all followed again, which bounds the work for each second of driving.
 constexpr int64_t kLeastLegMs = 3500;
-constexpr size_t kUsualFixes = Rewind::kReachMs / 4000 + 2;
 
 int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
 
@@ -22,49 +21,58 @@ int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
   if (leaves_gap) {
     if (starts) *this = {};
     has_start_ |= starts;
-    if (!starts) saved_.push_back(track);
+    if (!starts) save(track);
     gap_until_unix_ms_ = fix.unix_ms;
   }
-  const Worth worth = follow_once(matcher, track, fix, received, now, 0);
-  if (fixes_.empty()) {
-    had_driven_ = track.holds.has_driven();
-    fixes_.reserve(kUsualFixes);
-    reported_.reserve(2 * kUsualFixes);
-  }
-  fixes_.push_back({fix});
+  FixLog::Entry entry;
+  entry.fix = fix;
+  const Worth worth = follow_once(matcher, track, entry, received, now, {});
+  if (fixes_.empty()) had_driven_ = track.holds.has_driven();
+  fixes_.add(entry);
   if (!saved_.empty()) drop_old();
   return worth;
 }
 
+void Rewind::save(const Track& track) {
+  // Tracks are large, so there is no room to spare.
+  saved_.reserve(saved_.size() + 1);
+  saved_.push_back(track);
+}
+
 void Rewind::drop_old() {
-  const int64_t oldest_unix_ms = fixes_.back().fix.unix_ms - kReachMs;
+  const int64_t oldest_unix_ms = fixes_.last_unix_ms() - kReachMs;
   const auto is_old = [=](const Track& track) { return time_of(track) <= oldest_unix_ms; };
   const auto later = std::ranges::find_if_not(saved_, is_old);
   if (later == saved_.begin()) return;
   saved_.erase(saved_.begin(), later - 1);
   has_start_ = false;
   const int64_t first_unix_ms = time_of(saved_.front());
-  std::erase_if(fixes_, [=](const Kept& kept) { return kept.fix.unix_ms <= first_unix_ms; });
-  std::erase_if(reported_, [=](const Reported& one) { return one.unix_ms <= first_unix_ms; });
+  if (fixes_.first_unix_ms() > first_unix_ms) return;
+  std::vector<FixLog::Entry> all = fixes_.entries(saved_.front().driver);
+  std::erase_if(all, [=](const FixLog::Entry& kept) { return kept.fix.unix_ms <= first_unix_ms; });
+  fixes_.assign(all);
 }
 
 bool Rewind::reaches(int64_t unix_ms, int64_t before_unix_ms) const {
-  if (fixes_.empty() || unix_ms < fixes_.back().fix.unix_ms - kReachMs) return false;
+  if (fixes_.empty() || unix_ms < fixes_.last_unix_ms() - kReachMs) return false;
   if (!has_start_) return !saved_.empty() && before_unix_ms >= time_of(saved_.front());
-  return before_unix_ms >= fixes_.front().fix.unix_ms || unix_ms - before_unix_ms > FixLedger::kLongestLegMs;
+  return before_unix_ms >= fixes_.first_unix_ms() || unix_ms - before_unix_ms > FixLedger::kLongestLegMs;
 }
 
 bool Rewind::add_late(const Fix& fix) {
-  const auto time_in = [](const Kept& kept) { return kept.fix.unix_ms; };
-  const auto next = std::ranges::lower_bound(fixes_, fix.unix_ms - kLeastLegMs, {}, time_in);
-  if (next == fixes_.end() || next->fix.unix_ms < fix.unix_ms + kLeastLegMs) return false;
-  fixes_.insert(next, {fix, true});
+  std::vector<FixLog::Entry> all = fixes_.entries(fix.driver);
+  const auto time_in = [](const FixLog::Entry& kept) { return kept.fix.unix_ms; };
+  const auto next = std::ranges::lower_bound(all, fix.unix_ms - kLeastLegMs, {}, time_in);
+  if (next == all.end() || next->fix.unix_ms < fix.unix_ms + kLeastLegMs) return false;
+  all.insert(next, {fix, true});
+  fixes_.assign(all);
   return true;
 }
 
 void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp now) {
-  const auto first_late = std::ranges::find_if(fixes_, &Kept::is_late);
-  if (first_late == fixes_.end()) return;
+  std::vector<FixLog::Entry> all = fixes_.entries(track.driver);
+  const auto first_late = std::ranges::find_if(all, &FixLog::Entry::is_late);
+  if (first_late == all.end()) return;
   std::erase_if(saved_, [&](const Track& one) { return time_of(one) >= first_late->fix.unix_ms; });
   const Track before = std::exchange(track, saved_.empty() ? Track{.driver = track.driver} : saved_.back());
   track.has_recalled = true;
@@ -72,46 +80,47 @@ void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp
   if (saved_.empty()) track.trace.set_trust(before.trace.trust());
 
   Matcher::Output& out = matcher.output();
-  const size_t known = reported_.size();
+  std::vector<FixLog::Report> known;
+  for (const FixLog::Entry& kept : all) known.insert(known.end(), kept.reports.begin(), kept.reports.end());
   const size_t first_fixes = out.observations.first_fixes.size();
-  for (Kept& kept : fixes_) {
+  for (FixLog::Entry& kept : all) {
     const int64_t leg_ms = kept.fix.unix_ms - time_of(track);
     const bool is_late = std::exchange(kept.is_late, false);
-    if (!is_late && leg_ms < (&kept == &fixes_.back() ? 1 : kLeastLegMs)) continue;
+    if (!is_late && leg_ms < (&kept == &all.back() ? 1 : kLeastLegMs)) continue;
     const bool is_first = time_of(track) == 0;
     if (!is_first && leg_ms > FixLedger::kLongestLegMs && (saved_.empty() || time_of(saved_.back()) < time_of(track)))
-      saved_.push_back(track);
+      save(track);
     const auto [counts, listed] = std::pair{out.counts, out.matches.size()};
     // A fix that overtook others looks like a jump of its clock, which they now disprove.
     track.clock = {};
-    follow_once(matcher, track, kept.fix, received, now, known);
+    follow_once(matcher, track, kept, received, now, known);
     if (is_first && had_driven_) track.holds.resume(true);
     if (is_late) continue;
     // It was counted and listed when it came.
     out.counts = counts;
     out.matches.resize(listed);
   }
+  fixes_.assign(all);
   out.observations.first_fixes.resize(first_fixes);
   // These two tell how the fixes came, and not how the car went.
   track.clock = before.clock;
   if (has_start_) track.times = before.times;
 }
 
-Worth Rewind::follow_once(Matcher& matcher, Track& track, const Fix& fix, Moment received, Stamp now, size_t known) {
+Worth Rewind::follow_once(Matcher& matcher, Track& track, FixLog::Entry& entry, Moment received, Stamp now,
+                          std::span<const FixLog::Report> known) {
+  const Fix& fix = entry.fix;
   Observations& seen = matcher.output().observations;
   const auto [passages, passes, losses] = std::array{seen.passages.size(), seen.passes.size(), seen.losses.size()};
   const Worth worth = matcher.follow(track, fix, received, Use::kEvidence, now);
   const auto keep_new = [&](auto& reports, size_t first, bool is_pass) {
     const auto is_known = [&](const auto& report) {
-      return std::ranges::any_of(std::span{reported_}.first(known), [&](const Reported& one) {
-        return one.segment == report.segment && one.is_pass == is_pass;
-      });
+      return std::ranges::find(known, FixLog::Report{report.segment, is_pass}) != known.end();
     };
-    if (known != 0)
+    if (!known.empty())
       reports.erase(std::remove_if(reports.begin() + static_cast<ptrdiff_t>(first), reports.end(), is_known),
                     reports.end());
-    for (const auto& report : std::span{reports}.subspan(first))
-      reported_.push_back({report.segment, is_pass, fix.unix_ms});
+    for (const auto& report : std::span{reports}.subspan(first)) entry.reports.push_back({report.segment, is_pass});
   };
   keep_new(seen.passages, passages, false);
   keep_new(seen.passes, passes, true);

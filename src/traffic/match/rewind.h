@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "traffic/match/fix_log.h"
 #include "traffic/match/matcher.h"
-#include "traffic/prefetch_all.h"
 
 namespace kestrel::traffic {
 
@@ -28,39 +28,27 @@ class Rewind {
   // Brings the track up to date with those fixes, if there are any.
   void follow_again(Matcher& matcher, Track& track, Moment received, Stamp now);
   // Whether no late fix can reach its latest gap any more.
-  bool is_over() const { return fixes_.empty() || fixes_.back().fix.unix_ms - gap_until_unix_ms_ > kReachMs; }
+  bool is_over() const { return fixes_.empty() || fixes_.last_unix_ms() - gap_until_unix_ms_ > kReachMs; }
   // Starts to load what the next `follow` reads and writes.
   void load_ahead() const {
-    prefetch_all(fixes_.back(), 2);
-    prefetch(reported_.data() + reported_.size());
+    fixes_.load_ahead();
     if (!saved_.empty()) prefetch(&saved_.front().times);
   }
 
   void serialize(auto& serializer) {
-    serializer(saved_, fixes_, reported_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_);
+    serializer(saved_, fixes_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_);
   }
 
  private:
-  struct Kept {
-    Fix fix;
-    // Whether it has yet to be followed.
-    bool is_late = false;
-  };
-  // The track reported a passage or a pass of that segment at that time.
-  struct Reported {
-    SegmentId segment;
-    bool is_pass = false;
-    int64_t unix_ms = 0;
-  };
-
-  // Follows a fix, and takes out of the matcher's output what is in the first `known` reports.
-  Worth follow_once(Matcher& matcher, Track& track, const Fix& fix, Moment received, Stamp now, size_t known);
+  // Follows a fix, takes the `known` reports out of the matcher's output, and adds the others to the entry.
+  Worth follow_once(Matcher& matcher, Track& track, FixLog::Entry& entry, Moment received, Stamp now,
+                    std::span<const FixLog::Report> known);
+  void save(const Track& track);
   void drop_old();
 
   // The track as it was before each gap, and the fixes since the first of those. Both are in order of time.
   std::vector<Track> saved_;
-  std::vector<Kept> fixes_;
-  std::vector<Reported> reported_;
+  FixLog fixes_;
   int64_t gap_until_unix_ms_ = 0;
   // When the track last reported its loss.
   int64_t loss_unix_ms_ = 0;

@@ -1,0 +1,88 @@
+// What is kept of a driver so that late fixes can be put in order.
+#include <gtest/gtest.h>
+
+#include "traffic/match/fix_log.h"
+#include "traffic/seeds.h"
+#include "traffic/street.h"
+
+namespace kestrel::traffic {
+namespace {
+
+FixLog::Entry any_entry(Random& random) {
+  const auto any = [&] { return random.below(uint64_t{1} << 16) << 16 | random.below(uint64_t{1} << 16); };
+  const auto reading = [&](float step) {
+    return std::array{Fix::kUnknown, -7.F, step * static_cast<float>(random.below(200)),
+                      static_cast<float>(random.uniform(0, 400)), 1e30F}[random.below(5)];
+  };
+  FixLog::Entry entry;
+  entry.fix = {.driver = 7,
+               .unix_ms = static_cast<int64_t>(any() << random.below(12)),
+               .place = {static_cast<int32_t>(any()), static_cast<int32_t>(any())},
+               .heading = reading(3),
+               .speed_m_s = reading(0.5),
+               .accuracy_m = reading(1)};
+  entry.is_late = random.chance(0.5);
+  entry.reports.resize(random.below(random.chance(0.1) ? 300 : 4));
+  for (FixLog::Report& report : entry.reports) report = {SegmentId{static_cast<uint32_t>(any())}, random.chance(0.5)};
+  return entry;
+}
+
+TEST(FixLog, GivesBackExactlyWhatWasAdded) {
+  for (uint64_t seed = 0; seed < seed_count(300); ++seed) {
+    Random random{seed};
+    FixLog log;
+    std::vector<FixLog::Entry> added;
+    for (int step = 0; step < 40; ++step) {
+      if (random.chance(0.1)) {
+        std::erase_if(added, [&](const auto&) { return random.chance(0.5); });
+        log.assign(added);
+      }
+      const FixLog::Entry entry = any_entry(random);
+      added.push_back(entry);
+      log.add(entry);
+      ASSERT_TRUE(log.entries(7) == added) << "seed " << seed;
+      ASSERT_EQ(log.first_unix_ms(), added.front().fix.unix_ms);
+      ASSERT_EQ(log.last_unix_ms(), added.back().fix.unix_ms);
+    }
+  }
+}
+
+// A driver and its share of the roads take about 3,900 bytes of an owner's memory in calm.
+TEST(Rewind, AGapInTheWholeFeedCostsUnder800BytesADriver) {
+  static constexpr int kDrivers = 300;
+  const auto bytes_after = [](int gap_s) {
+    Street street{kSideStreet};
+    const auto sent = [=](double second) {
+      return second > 100 && second < 100 + gap_s ? std::nullopt : std::optional{second};
+    };
+    street.drive_every(4.0 / kDrivers, street.free_flow(), 0, 4, {.sent = sent});
+    // Fixes are rounded as when they are stored.
+    for (auto& [at_s, fix] : street.uploads()) {
+      std::string part;
+      std::vector<Fix> stored;
+      pack_fix(fix, fix.unix_ms, part);
+      EXPECT_TRUE(unpack_fixes(part, stored));
+      fix = stored.at(0);
+    }
+    std::vector<double> bytes;
+    for (int second = 5; second <= 250; second += 5) {
+      street.run_until(second);
+      Serializer copy = Serializer::saving_unredacted();
+      street.traffic().serialize(copy);
+      bytes.push_back(static_cast<double>(copy.size()) / kDrivers);
+    }
+    return bytes;
+  };
+  const std::vector<double> calm = bytes_after(0);
+  for (const int gap_s : {10, 30, 60}) {
+    const std::vector<double> faulty = bytes_after(gap_s);
+    double most = 0;
+    for (size_t at = 0; at < calm.size(); ++at) most = std::max(most, faulty[at] - calm[at]);
+    EXPECT_GT(most, 100) << "the drivers should have a Rewind after " << gap_s << " s";
+    EXPECT_LT(most, 800) << gap_s << " s";
+    EXPECT_LT(faulty.back() - calm.back(), 100) << gap_s << " s";
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
