@@ -89,7 +89,19 @@ Where the others have no room for them, it still serves for 40 s more, as it has
 
 - **The disk, when the kernel's cache is cold.** A node is ready only once it has read all its pages. Being ready sooner would make calls wait for the disk instead.
 - **Copies for a downtown that moves.** The third run's 4.3 copies of the map were most likely those, as each is kept for 50 times as long as it took to load. That rule is unchanged, since a downtown that comes back within minutes must find its copies.
-- Nothing here was run at full size.
+- **After a power cut of all, the ingest nodes.** See below.
+
+## At full size
+
+This is one run of nine query nodes in three zones, from before awaited nodes kept their seats.
+
+| Event | Seconds until ready | Regions |
+|---|---|---|
+| Three restarts in turn, each after a stop of 10.6 to 10.8 s | 9.1 and 9.2 with a warm cache, and 11.2 with a cold one | Each got back exactly its own. The other nodes together loaded one |
+| A power cut of all | 17.6 to 19.6 | All nine got back exactly their own |
+
+After the power cut, all nine were ready within a second of each other, so they had waited for the cluster. The store served after 9 s, and the lead changed hands twice until 10 s. The logs do not show what took the other 9 s.
+The second node to be restarted kept three regions until it ended. They had only two other holders, of which one had just come back and was probably still late with its snapshots.
 
 ## Wrong guesses
 
