@@ -9,6 +9,6 @@ Status: fixed, and never released. Found by a tester (a model) while testing [ba
 **Fix.** The engine keeps no step, and no flag decides who finishes a call. `answer` and `answer_share` always see a call through. `answer_in_steps` and `answer_share_in_steps` return the step, which cannot be discarded unnoticed, and dropping it would answer the caller.
 A decoded call also gets back the context that it came with. So the pieces of a small batch of matching calls are urgent whatever its body's size, which they were not in 0.11.0.
 
-**Test.** `batch_bodies_test.py` sends 200 random batches of 1 to 100 calls to all nodes of a split map, in JSON and protobuf bodies of up to 6 MB, and compares each result with that of its call alone.
+**Test.** `batch_bodies_test.py` sends 200 random batches of 1 to 100 calls to all nodes of a split map, in protobuf of up to 0.5 MB and JSON of up to 6 MB, and compares each result with that of its call alone.
 
 **Cost.** None.

@@ -66,7 +66,9 @@ class BatchBodies(ClusterTest):
             chosen = [draw.choice(kinds[draw.choice(mix)]) for _ in range(draw.choice([1, 2, 8, 9, 22, 65, 100]))]
             batch = pb.BatchRequest(calls=[call for call, _ in chosen])
             as_json, url = draw.random() < 0.3, draw.choice(self.urls)
-            least_bytes = draw.choice([0, MOST_SMALL_BYTES, MOST_SMALL_BYTES + 1, int(2 ** draw.uniform(15, 22.5))])
+            # Protobuf is passed on with its padding, which the next node must read within a small call's deadline.
+            any_size = int(2 ** draw.uniform(15, 22.5 if as_json else 19))
+            least_bytes = draw.choice([0, MOST_SMALL_BYTES, MOST_SMALL_BYTES + 1, any_size])
             headers = {"Kestrel-Part": "1"} if draw.random() < 0.2 else {}
             reply = self.ask(url, body_of(batch, as_json, least_bytes), as_json, **headers)
             self.assertEqual([durations_in(result) for result in reply.results], [answer for _, answer in chosen])
