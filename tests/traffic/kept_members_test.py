@@ -24,6 +24,7 @@ DERIVED = {
     "Patch": "centre neighbours",
     "Place": "earlier earlier_overdue neighbours set_drivers",
     "Places": "counter_ map_ region_",
+    "Rewinds": "count_ most_ pool_",
     "SparseArray": "room_",
     "Tunnels": "has_very_long_one_ mouths_",
     "Zone": "end_segment first_segment patch squares touched_squares",

@@ -1,6 +1,8 @@
 // What is kept of a driver so that late fixes can be put in order.
 #include <gtest/gtest.h>
 
+#include <memory_resource>
+
 #include "traffic/match/fix_log.h"
 #include "traffic/seeds.h"
 #include "traffic/street.h"
@@ -82,6 +84,61 @@ TEST(Rewind, AGapInTheWholeFeedCostsUnder800BytesADriver) {
     EXPECT_LT(most, 800) << gap_s << " s";
     EXPECT_LT(faulty.back() - calm.back(), 100) << gap_s << " s";
   }
+}
+
+// While it lives, it counts the bytes that new pools take.
+class CountedMemory : public std::pmr::memory_resource {
+ public:
+  ~CountedMemory() override { std::pmr::set_default_resource(upstream_); }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  void* do_allocate(size_t size, size_t alignment) override {
+    bytes_ += size;
+    return upstream_->allocate(size, alignment);
+  }
+  void do_deallocate(void* memory, size_t size, size_t alignment) override {
+    bytes_ -= size;
+    upstream_->deallocate(memory, size, alignment);
+  }
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+
+  std::pmr::memory_resource* upstream_ = std::pmr::set_default_resource(this);
+  size_t bytes_ = 0;
+};
+
+TEST(Rewinds, GiveTheirPoolBackWhenTheyHaveEnded) {
+  constexpr int kDrivers = 1000;
+  const CountedMemory memory;
+  Street street{kSideStreet};
+  const auto sent = [](double second) { return second > 100 && second < 130 ? std::nullopt : std::optional{second}; };
+  street.drive_every(4.0 / kDrivers, street.free_flow(), 0, 4, {.sent = sent});
+  street.run_until(140);
+  const size_t after_gap = memory.bytes();
+  EXPECT_GT(after_gap, 500 * kDrivers);
+  street.run_until(220);
+  EXPECT_LT(memory.bytes(), after_gap / 5);
+}
+
+// A copy starts with a new pool, so it moves its Rewinds at other times than its owner does.
+TEST(Rewinds, AreTheSameInWhicheverPool) {
+  const auto state_of = [](bool is_copied) {
+    Street street{kSideStreet};
+    street.drive_every(0.05, street.free_flow(), 0, 30);
+    Random random{1};
+    for (const auto& [at_s, fix] : std::exchange(street.uploads(), {})) {
+      const bool is_late = fix.driver % 4 == 0 && random.chance(0.5);
+      street.upload(fix, at_s + (is_late ? random.uniform(0, 60) : 0));
+    }
+    for (int second = 5; second <= 150; second += 5) {
+      street.run_until(second);
+      if (is_copied) street.take_over_by(Serializer::saving_unredacted());
+    }
+    Serializer copy = Serializer::saving_unredacted();
+    copy(street.traffic());
+    return copy.bytes();
+  };
+  EXPECT_TRUE(state_of(false) == state_of(true));
 }
 
 }  // namespace

@@ -28,8 +28,7 @@ void Drivers::advance(Moment now, bool drops_silent_tracks, Threads& threads) {
   threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
     for (Shard& shard : shards().subspan(first, end - first)) {
       shard.advance(now.stamp, senders_);
-      if (!drops_silent_tracks) continue;
-      shard.drop_silent_tracks(now.unix_ms);
+      if (drops_silent_tracks) shard.drop_silent_tracks(now.unix_ms);
       shard.drop_spare_room();
     }
   });

@@ -9,8 +9,8 @@ namespace {
 constexpr float kHeadingStep = 3;
 constexpr float kSpeedStep = 0.5;
 constexpr float kAccuracyStep = 1;
-// The bytes grow by so many at least, which is half of what a phone that sends every 4 s needs.
-constexpr size_t kLeastGrowth = 168;
+// Nearly every phone that sends every 4 s needs no more. Smaller blocks that it had outgrown would stay in the pool.
+constexpr size_t kUsualBytes = 384;
 // Neither a fix nor a report takes more.
 constexpr size_t kMostFixBytes = 48;
 constexpr size_t kMostReportBytes = 5;
@@ -69,7 +69,7 @@ void FixLog::add(const Entry& entry) {
   if (empty()) first_unix_ms_ = fix.unix_ms;
 
   const size_t size = bytes_.size() + (out - written.data());
-  if (size > bytes_.capacity()) bytes_.reserve(std::max(size, bytes_.capacity() + std::max(kLeastGrowth, size / 4)));
+  if (size > bytes_.capacity()) bytes_.reserve(std::max({size, kUsualBytes, bytes_.capacity() * 4 / 3}));
   bytes_.insert(bytes_.end(), written.data(), out);
 }
 

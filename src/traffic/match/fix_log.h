@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <memory_resource>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,8 @@ class FixLog {
     boost::container::small_vector<Report, 8> reports;
   };
 
+  explicit FixLog(std::pmr::memory_resource* pool = std::pmr::get_default_resource()) : bytes_(pool) {}
+
   void add(const Entry& entry);
   void assign(std::span<const Entry> entries);
   std::vector<Entry> entries(DriverHash driver) const;
@@ -51,7 +54,7 @@ class FixLog {
     uint32_t segment = 0;
   };
 
-  std::vector<uint8_t> bytes_;
+  std::pmr::vector<uint8_t> bytes_;
   int64_t first_unix_ms_ = 0;
   Last last_;
 };

@@ -19,7 +19,7 @@ int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
                                       Stamp now) {
   const bool starts = !track.is_on_road() || !track.has_recalled || !track.trace.reaches(fix.unix_ms);
   if (leaves_gap) {
-    if (starts) *this = {};
+    if (starts) *this = Rewind{pool()};
     has_start_ |= starts;
     if (!starts) save(track);
     gap_until_unix_ms_ = fix.unix_ms;

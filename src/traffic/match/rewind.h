@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory_resource>
 #include <vector>
 
 #include "traffic/match/fix_log.h"
@@ -17,6 +18,9 @@ class Rewind {
  public:
   // A late fix may lie this far behind its driver's latest.
   static constexpr int64_t kReachMs = match::kLongestMoveMs;
+
+  explicit Rewind(std::pmr::memory_resource* pool) : saved_(pool), fixes_(pool) {}
+  std::pmr::memory_resource* pool() const { return saved_.get_allocator().resource(); }
 
   // Follows a fix that is later than the track's last, as Matcher::follow does.
   Worth follow(Matcher& matcher, Track& track, const Fix& fix, bool leaves_gap, Moment received, Stamp now);
@@ -47,7 +51,7 @@ class Rewind {
   void drop_old();
 
   // The track as it was before each gap, and the fixes since the first of those. Both are in order of time.
-  std::vector<Track> saved_;
+  std::pmr::vector<Track> saved_;
   FixLog fixes_;
   int64_t gap_until_unix_ms_ = 0;
   // When the track last reported its loss.

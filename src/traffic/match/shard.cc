@@ -36,13 +36,6 @@ bool leaps_ahead(const Shard::Queued& one, int64_t before_unix_ms, int64_t lead_
          before_unix_ms != 0 && one.fix.unix_ms - before_unix_ms >= kOnTimeMs;
 }
 
-void serialize_rewind(Serializer& serializer, std::unique_ptr<Rewind>& rewind) {
-  bool is_kept = rewind && !serializer.is_for_disk();
-  serializer(is_kept);
-  if (serializer.is_loading()) rewind = is_kept ? std::make_unique<Rewind>() : nullptr;
-  if (is_kept) serializer(*rewind);
-}
-
 }  // namespace
 
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
@@ -197,7 +190,7 @@ void Shard::turn_back(uint32_t track, const Fix& fix, int64_t lead_s) {
   matcher_.turn_back(tracks_[track], fix, lead_s);
   presences_[track].reset();
   ledgers_[track] = FixLedger{matcher_.parted(fix.driver)->times.seen_unix_ms};
-  rewinds_[track].reset();
+  rewinds_.drop(track);
   rewind_due_.reset();
 }
 
@@ -241,17 +234,16 @@ void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int6
 
 Worth Shard::follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now) {
   const Fix& fix = one.fix;
-  std::unique_ptr<Rewind>& rewind = rewinds_[track];
-  if (one.use == Use::kTracksOnly || !(leaves_gap || rewind))
+  if (one.use == Use::kTracksOnly || !(leaves_gap || rewinds_[track] != nullptr))
     return matcher_.follow(tracks_[track], fix, one.received, one.use, now);
-  if (!rewind) rewind = std::make_unique<Rewind>();
-  const Worth worth = rewind->follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
-  if (rewind->is_over()) rewind.reset();
+  Rewind& rewind = rewinds_.find_or_add(track);
+  const Worth worth = rewind.follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
+  if (rewind.is_over()) rewinds_.drop(track);
   return worth;
 }
 
 bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const {
-  return rewinds_[track] && rewinds_[track]->reaches(fix.unix_ms, gap.from_unix_ms);
+  return rewinds_[track] != nullptr && rewinds_[track]->reaches(fix.unix_ms, gap.from_unix_ms);
 }
 
 [[gnu::noinline]] Worth Shard::put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track) {
@@ -338,7 +330,7 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   ledgers_.reserve(tracks_.capacity());
   ledgers_.emplace_back();
   rewinds_.reserve(tracks_.capacity());
-  rewinds_.emplace_back();
+  rewinds_.resize(tracks_.size());
   has_recalled_.push_back(false);
   has_two_phones_.push_back(false);
   was_heard_.push_back(true);
@@ -489,8 +481,7 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
     serializer(departed_, two_phones_, has_two_phones_);
   }
   rewinds_.resize(tracks_.size());
-  for (std::unique_ptr<Rewind>& rewind : rewinds_) serialize_rewind(serializer, rewind);
-  serializer(presences_, was_heard_, has_recalled_, is_halting_, put_back_);
+  serializer(rewinds_, presences_, was_heard_, has_recalled_, is_halting_, put_back_);
   if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
@@ -519,7 +510,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
       marks_[kept] = marks_[track];
       if (kept != track) ledgers_[kept] = std::move(ledgers_[track]);
       has_recalled_[kept] = has_recalled_[track];
-      rewinds_[kept] = std::move(rewinds_[track]);
+      rewinds_.renumber(track, kept);
       has_two_phones_[kept] = has_two_phones_[track];
       is_halting_[kept] = is_halting_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
@@ -542,11 +533,12 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
 
 void Shard::drop_spare_room() {
   Observations& seen = output().observations;
-  // A step in calm has a fix for a fraction of the tracks. Freeing that much would only fault it in again.
-  const auto shrink = [this](auto&... lists) {
-    ((lists.capacity() > tracks_.size() ? lists.shrink_to_fit() : void()), ...);
-  };
+  // A step in calm has a fix for a fraction of the tracks, and a backlog's steps are alike. Freeing what either needs
+  // would only fault it in again.
+  const size_t needed = std::max({tracks_.size(), 4 * queue_.size(), kSmallestIndex});
+  const auto shrink = [=](auto&... lists) { ((lists.capacity() > needed ? lists.shrink_to_fit() : void()), ...); };
   shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
+  rewinds_.drop_spare_room();
 }
 
 }  // namespace kestrel::traffic

@@ -3,7 +3,6 @@
 #include <bit>
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -12,7 +11,7 @@
 #include "traffic/match/fix_marks.h"
 #include "traffic/match/matcher.h"
 #include "traffic/match/presence.h"
-#include "traffic/match/rewind.h"
+#include "traffic/match/rewinds.h"
 #include "traffic/match/senders.h"
 #include "traffic/match/two_phones.h"
 #include "traffic/prefetch_all.h"
@@ -59,7 +58,7 @@ class Shard {
   void clear_queue() { queue_.clear(); }
   // Drops the tracks that have had no fix since the last call.
   void drop_silent_tracks(int64_t now_unix_ms);
-  // Frees what only a replay or a burst needed.
+  // Frees what only a replay, a burst or a gap in the feed needed. Call it after each `advance`.
   void drop_spare_room();
 
   void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const;
@@ -141,8 +140,7 @@ class Shard {
   HugeVector<std::optional<Presence>> presences_;
   HugeVector<FixMarks> marks_;
   HugeVector<FixLedger> ledgers_;
-  // Most are null.
-  HugeVector<std::unique_ptr<Rewind>> rewinds_;
+  Rewinds rewinds_;
   std::vector<bool> has_recalled_;
   std::vector<bool> has_two_phones_;
   std::vector<bool> was_heard_;
