@@ -123,6 +123,29 @@ TEST_F(PagedFileTest, KeepsInMemoryWhatTheDiskDoesNotTake) {
   EXPECT_EQ(file.status().unstored_bytes, file.status().present_bytes);
 }
 
+TEST_F(PagedFileTest, CountsItsBytesAsPagesComeMoveAndGo) {
+  PagedFile file = open(store("no/such/folder"));
+  const auto bytes = [&] {
+    const PagedFile::Status status = file.status();
+    return std::array{status.held_bytes, status.present_bytes, status.unstored_bytes};
+  };
+  const auto hold = [&](std::initializer_list<uint32_t> held) {
+    std::vector<bool> pages(kPages);
+    for (const uint32_t page : held) pages[page] = true;
+    file.hold(pages);
+    for (const uint32_t page : held) ask_and_wait(file, page);
+  };
+  constexpr uint64_t kOne = kPageBytes, kLast = kPageBytes - 100;
+  hold({1, 2, kPages - 1});
+  EXPECT_EQ(bytes(), (std::array{2 * kOne + kLast, 2 * kOne + kLast, 2 * kOne + kLast}));
+  hold({2, 3});
+  sweep_away(file, kPages - 1);
+  sweep_away(file, 1);
+  EXPECT_EQ(bytes(), (std::array{2 * kOne, 2 * kOne, 2 * kOne}));
+  file.move_to(store());
+  EXPECT_EQ(bytes(), (std::array{2 * kOne, 2 * kOne, uint64_t{0}}));
+}
+
 TEST_F(PagedFileTest, FreesTheDiskOfAPageOnlyOnceNoNeighbourUsesIt) {
   PagedFile one = open(store());
   PagedFile other = open(store());

@@ -76,16 +76,8 @@ PagedFile::~PagedFile() {
 }
 
 PagedFile::Status PagedFile::status() const {
-  Status status{.faults = faults_};
-  for (uint32_t page = 0; page < pages_.size(); ++page) {
-    const uint64_t size = extent_of({page, page + 1}).size, bytes = has(page) ? size : 0;
-    status.held_bytes += pages_[page].is_held ? size : 0;
-    status.present_bytes += bytes;
-    status.unstored_bytes += pages_[page].is_unstored ? bytes : 0;
-  }
   const std::scoped_lock lock{mutex_};
-  status.problem = problem_;
-  return status;
+  return {present_bytes_, unstored_bytes_, held_bytes_, faults_, problem_};
 }
 
 bool PagedFile::ask(uint32_t page) {
@@ -117,9 +109,10 @@ bool PagedFile::on_touch(void* self, size_t offset) {
 }
 
 void PagedFile::hold(const std::vector<bool>& pages) {
+  const std::scoped_lock one_at_a_time{holding_};
   for (uint32_t page = 0; page < pages_.size(); ++page) {
     if (pages_[page].is_held) pages_[page].is_used = true;
-    if (pages_[page].is_held.exchange(pages[page]) && !pages[page]) advise({page, page + 1}, MADV_COLD);
+    if (set_flag(page, &Page::is_held, pages[page], held_bytes_) && !pages[page]) advise({page, page + 1}, MADV_COLD);
     if (pages[page]) pages_[page].was_touched = false;
   }
   ++era_;
@@ -248,14 +241,25 @@ void PagedFile::mark_open(Run run, bool is_stored) {
   advise(run, MADV_RANDOM);
   if (pages_[run.first].is_held) advise(run, MADV_POPULATE_READ);
   for (uint32_t page = run.first; page < run.end; ++page) {
-    pages_[page].is_unstored = !is_stored;
-    pages_[page].is_present = true;
+    set_flag(page, &Page::is_unstored, !is_stored, unstored_bytes_);
+    set_flag(page, &Page::is_present, true, present_bytes_);
   }
 }
 
 void PagedFile::close(uint32_t page) {
   const Extent extent = extent_of({page, page + 1});
-  if (pages_[page].is_present.exchange(false)) map_unreadable(start_.get() + extent.offset, extent.size);
+  if (set_flag(page, &Page::is_present, false, present_bytes_))
+    map_unreadable(start_.get() + extent.offset, extent.size);
+  set_flag(page, &Page::is_unstored, false, unstored_bytes_);
+}
+
+// The bytes are counted first, so whoever sees the flag change finds them in the status.
+bool PagedFile::set_flag(uint32_t page, std::atomic<bool> Page::* flag, bool value, std::atomic<uint64_t>& bytes) {
+  if (pages_[page].*flag == value) return value;
+  const uint64_t size = extent_of({page, page + 1}).size;
+  value ? bytes += size : bytes -= size;
+  pages_[page].*flag = value;
+  return !value;
 }
 
 void PagedFile::while_open(uint32_t page, const std::function<void()>& look) {

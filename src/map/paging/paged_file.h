@@ -143,6 +143,9 @@ class PagedFile {
   void move(Run pages, const Stores& stores, bool closes);
   void give_up_lease(const PageStore* leased);
   void close(uint32_t page);
+  // Keeps `bytes` at the size of the pages that have the flag, and returns its earlier value. One thread at a time may
+  // set each flag of a page.
+  bool set_flag(uint32_t page, std::atomic<bool> Page::* flag, bool value, std::atomic<uint64_t>& bytes);
   void check_writes();
   void while_open(uint32_t page, const std::function<void()>& look);
   Extent extent_of(Run run) const;
@@ -156,12 +159,16 @@ class PagedFile {
   std::vector<Page> pages_;
   std::atomic<uint32_t> era_{0};
   std::atomic<uint32_t> next_to_read_back_{0};
+  std::atomic<uint64_t> present_bytes_{0};
+  std::atomic<uint64_t> unstored_bytes_{0};
+  std::atomic<uint64_t> held_bytes_{0};
   std::atomic<uint64_t> faults_{0};
   std::atomic<bool> has_written_{false};
   std::atomic<bool> has_offered_{false};
   Lane urgent_{&Page::is_asked};
   Lane background_{&Page::is_held};
 
+  std::mutex holding_;
   std::mutex moving_;
   mutable std::mutex mutex_;
   Stores stores_;
