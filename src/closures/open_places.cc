@@ -195,6 +195,12 @@ bool is_on_shut_in_road(const map::Map& map, const map::MapBarriers& barriers, m
   return std::ranges::any_of(own.positions(), is_open);
 }
 
+bool touches_end(const map::Map& map, const map::MapBarriers& barriers, const map::Snap& end) {
+  return std::ranges::any_of(end.positions(), [&](map::Position at) {
+    return barriers.is_cut_off(map, at.segment) || is_stuck(map, barriers, at.segment);
+  });
+}
+
 // Where a trip from an end's pin would start.
 map::Snap start_at(const map::Map& map, const map::MapBarriers& barriers, map::Pin pin) {
   pin.starts_under = &barriers;
@@ -252,6 +258,16 @@ bool is_beside_copies(const map::Map& map, const map::Pin& pin, const map::Snap&
   return !pin.heading && pin.rule->version >= 7 && std::ranges::any_of(end.positions(), has_copy);
 }
 
+bool is_clear_with_start(const map::Map& map, const map::MapBarriers& barriers, const map::Snap& end,
+                         const map::Snap& car) {
+  const auto may_change = [&](map::Position at) {
+    return is_stuck(map, barriers, at.segment) || map::is_copy(map, at.segment);
+  };
+  const auto is_shared = [&](map::Position at) { return std::ranges::count(end.positions(), at) > 0; };
+  return !touches_end(map, barriers, end) && std::ranges::none_of(car.positions(), may_change) &&
+         std::ranges::any_of(car.positions(), is_shared);
+}
+
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
   const map::Snap asked = snap;
   if (pin.rule->version < 7) {
@@ -263,8 +279,7 @@ bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const m
   }
   const auto is_cut_off = [&](map::Position at) { return barriers.is_cut_off(map, at.segment); };
   const auto is_closed_at = [&](map::Position at) { return is_closed(map, barriers, at.segment); };
-  const auto is_touched = [&](map::Position at) { return is_cut_off(at) || is_stuck(map, barriers, at.segment); };
-  if (std::ranges::none_of(asked.positions(), is_touched) && !is_beside_copies(map, pin, asked)) return false;
+  if (!touches_end(map, barriers, asked) && !is_beside_copies(map, pin, asked)) return false;
 
   const map::Snap start = pin.heading ? asked : start_at(map, barriers, pin);
   if (std::ranges::all_of(asked.positions(), is_cut_off)) {

@@ -24,6 +24,9 @@ bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const m
 // Whether end_clear_of has work to do even with no barriers, and so reads the roads there. A car at such a junction may
 // have turns only onto copies, and then starts at none of the end's positions. This reads no road.
 bool is_beside_copies(const map::Map& map, const map::Pin& pin, const map::Snap& end);
+// Whether end_clear_of would leave an end as it is, given where a car at its pin is snapped. This reads no road either.
+bool is_clear_with_start(const map::Map& map, const map::MapBarriers& barriers, const map::Snap& end,
+                         const map::Snap& car);
 
 // Where a trip from a main network can stop and go on. It keeps only the positions that allow both, and with none it is
 // moved as an end is.

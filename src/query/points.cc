@@ -128,12 +128,23 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
   return pin;
 }
 
+[[gnu::noinline]] bool Placer::is_clear_by_hint(const map::Map& map, const v1::Point& point,
+                                                const map::Snap& end) const {
+  const std::string_view hint = map::start_hint_in(point.hint());
+  if (hint.empty()) return false;
+  map::Pin pin = asked_pin(point, Role::kStart);
+  map::Snap car;
+  // A trail may tell a car more than it tells an end.
+  return map::take_hint(map, hint, pin, car, hash_with_hint_key) == map::HintGives::kPinAndSnap &&
+         pin.trail == 0 && closures::is_clear_with_start(map, costs_.barriers, end, car);
+}
+
 bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {
   map::Pin pin = asked_pin(point, role);
   map::Snap snap;
-  return map::take_hint(costs_.map().of(profile), point.hint(), pin, snap, hash_with_hint_key) ==
-             map::HintGives::kPinAndSnap &&
-         !(role == Role::kEnd && closures::is_beside_copies(costs_.map(), pin, snap)) &&
+  const map::Map& map = costs_.map().of(profile);
+  return map::take_hint(map, point.hint(), pin, snap, hash_with_hint_key) == map::HintGives::kPinAndSnap &&
+         (role != Role::kEnd || !closures::is_beside_copies(map, pin, snap) || is_clear_by_hint(map, point, snap)) &&
          !(pin.road.segment.valid() && map::is_copy(costs_.map(), pin.road.segment));
 }
 
@@ -163,6 +174,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
     Snapped& out = snapped[call];
     out.profile = calls[call].profile;
     out.heeded = 0;
+    out.clear_ends.clear();
     out.second = calls[call].second;
     const map::Map& map = costs_.map().of(out.profile);
     // Until the hints are made, they hold their memories.
@@ -187,7 +199,11 @@ Snapped Placer::snap_all(const CallPoints& call) const {
         ++out.heeded;
         return;
       }
-      if (is_bare || !complete(map, point, *pin, snaps[index], memory)) *search++ = {pin, &snaps[index]};
+      if (is_bare || !complete(map, point, *pin, snaps[index], memory)) {
+        *search++ = {pin, &snaps[index]};
+      } else if (role == Role::kEnd && is_clear_by_hint(map, point, snaps[index])) {
+        out.clear_ends.push_back(index);
+      }
       if (wants_hints) unhinted.push_back({&point, &out, index});
     });
     if (!followed.empty()) followed.finish();
@@ -207,7 +223,7 @@ void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role rol
   if (role == Role::kStart) map::bind_to_restriction(costs.map(), costs.barriers, pins[point], snaps[point]);
   const bool may_move = costs.barriers.any() ||
                         (role == Role::kEnd && closures::is_beside_copies(costs.map(), pins[point], snaps[point]));
-  if (!may_move && !second) return;
+  if ((!may_move && !second) || (role == Role::kEnd && is_clear_end(point))) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
@@ -229,7 +245,7 @@ void Snapped::start_at_second_point(const overlay::Costs& costs) {
     closures::start_at_waypoint(map, costs.barriers, pins[0], pins[1], snaps[1], snaps[0]);
   } else if (pins[0].leeway.stands) {
     map::Snap end = snaps[1];
-    closures::end_clear_of(map, costs.barriers, pins[1], end);
+    if (!is_clear_end(1)) closures::end_clear_of(map, costs.barriers, pins[1], end);
     if (const auto behind = map::end_just_behind(map, costs.barriers, pins[0], end, snaps[0])) snaps[0].add(*behind);
   }
 }

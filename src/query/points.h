@@ -73,8 +73,11 @@ struct Snapped {
   int heeded = 0;
   // As in CallPoints.
   std::optional<Role> second;
+  // These ends, in ascending order, are known to stay as they are, so their roads are not read.
+  std::vector<int> clear_ends;
 
  private:
+  bool is_clear_end(size_t point) const { return std::ranges::binary_search(clear_ends, static_cast<int>(point)); }
   void start_at_second_point(const overlay::Costs& costs);
 };
 
@@ -86,7 +89,7 @@ class Placer {
   // With what the point's trail says, or its hint in place of that.
   map::Pin pin_of(const v1::Point& point, Role role, Profile profile = Profile::kCar) const;
   // Whether that spares reading the roads there. A car within a restriction needs those ahead, and so does an
-  // end at a junction that leads into one.
+  // end at a junction that leads into one, unless its hint carries a start's which shows that it stays as it is.
   bool is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const;
   map::Snap snap(const v1::Point& point, Role role, Profile profile) const;
   Snapped snap_all(const CallPoints& call) const;
@@ -99,6 +102,8 @@ class Placer {
   // next fix needs.
   static bool complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap,
                        std::string* memory = nullptr);
+  // Whether the start's hint that an end's carries shows that the barriers leave the end as it is.
+  bool is_clear_by_hint(const map::Map& map, const v1::Point& point, const map::Snap& end) const;
 
   const overlay::Costs& costs_;
   const map::SnapRule& rule_;

@@ -2,7 +2,9 @@
 #include "map/placing/hints.h"
 
 #include "base/random.h"
+#include "closures/open_places.h"
 #include "query/closures.h"
+#include "query/troubled_town.h"
 #include "support/town.h"
 
 namespace kestrel::query {
@@ -104,6 +106,33 @@ TEST_P(RandomHints, ChangeNoReplyWhateverTheRoleAndTheClosuresThatTheyWereMadeUn
     for (int i = 0; i < route.points_size(); ++i) route.mutable_points(i)->set_hint(earlier->hints(i));
     ASSERT_EQ(value_or_fail(now.solve<RouteJob>(route)).DebugString(), unhinted->DebugString());
   }
+}
+
+// In town 187, one car starts at none of the positions of an end at its point.
+TEST(StartHints, ChangeNoEndWhateverTheClosuresThatTheyWereMadeUnder) {
+  std::array<int, 2> beside_copies{};
+  for (uint64_t seed = 170; seed < 200; ++seed) {
+    TroubledTown town{seed};
+    std::array snapshots{town.at(TroubledTown::kMondayMs), town.at(TroubledTown::kTuesdayMs)};
+    for (int round = 0; round < 100; ++round) {
+      Closures &before = snapshots[round % 2], &now = snapshots[round / 2 % 2];
+      v1::MatrixRequest plain;
+      plain.set_with_positions(true);
+      for (int i = 0; i < 10; ++i) *plain.add_sources() = *plain.add_targets() = town.any_address();
+      const v1::MatrixResponse first = value_or_fail(before.solve<MatrixJob>(plain));
+      v1::MatrixRequest hinted = plain;
+      const Placer placer{now.costs(), map::kSnapRule};
+      for (int i = 0; i < plain.targets_size(); ++i) {
+        v1::Point& end = *hinted.mutable_targets(i);
+        end.set_hint(map::vouched_with_start(first.target_positions(i).hint(), first.source_positions(i).hint()));
+        if (closures::is_beside_copies(town.map, placer.pin_of(end, Role::kEnd), placer.snap(end, Role::kEnd, Profile::kCar)))
+          ++beside_copies[int{placer.is_placed_by_hint(end, Role::kEnd, Profile::kCar)}];
+      }
+      ASSERT_EQ(now.solve<MatrixJob>(hinted)->SerializeAsString(), now.solve<MatrixJob>(plain)->SerializeAsString())
+          << "town " << seed << ", round " << round;
+    }
+  }
+  EXPECT_GT(std::ranges::min(beside_copies), 100);
 }
 
 TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoadAndHideNoDistance) {

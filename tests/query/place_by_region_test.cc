@@ -1,4 +1,4 @@
-// A Place on nodes that share a map. The oracle is a node that has all of it.
+// Placing points on nodes that share a map. The oracle is a node that has all of it.
 #include <deque>
 #include <future>
 
@@ -13,6 +13,7 @@
 #include "snapshot/format.h"
 #include "support/map_in_parts.h"
 #include "support/maps.h"
+#include "support/network_builder.h"
 #include "support/views.h"
 
 namespace kestrel::query {
@@ -38,8 +39,8 @@ struct ClosedStrip {
 
 class PlacingNode {
  public:
-  PlacingNode(const cluster::ViewSource& views, map::Map map)
-      : map_(std::move(map)), engine_(server_.loop(0), shelf_, views, 10min) {
+  PlacingNode(const cluster::ViewSource& views, map::Map map, const Closures& closures = ClosedStrip::get().closures)
+      : map_(std::move(map)), closures_(closures), engine_(server_.loop(0), shelf_, views, 10min) {
     serve(client::kPlace, places);
     serve(client::kBatch, batches);
     serve_search(kLabel);
@@ -58,12 +59,12 @@ class PlacingNode {
     snapshot->manifest.set_id(id);
     snapshot->manifest.set_map(map_.id());
     snapshot->manifest.set_version(snapshot::manifest_version(level));
-    Staged staged{snapshot, ClosedStrip::get().closures.costs()};
+    Staged staged{snapshot, closures_.costs()};
     overlay::Borders borders;
     for (const RegionId region : map_.regions()) {
       if (!holds(region)) staged.costs.regions[region] = nullptr;
       if (holds(region) && map_.pager() != nullptr) map_.pager()->load(map_, region);
-      borders.add(std::make_shared<const overlay::BorderCosts>(overlay::border_floor(ClosedStrip::get().map, region)));
+      borders.add(std::make_shared<const overlay::BorderCosts>(overlay::border_floor(closures_.costs().map(), region)));
       snapshot->freshness.add({BootClock::now(), BootClock::now()});
       snapshot->manifest.add_seals();
     }
@@ -73,11 +74,13 @@ class PlacingNode {
     if (!shelf_.choose(0)) set_in_service(id);
   }
 
-  Result<v1::PlaceResponse> place(const v1::PlaceRequest& request) {
-    std::promise<Result<v1::PlaceResponse>> answer;
+  Result<v1::PlaceResponse> place(const v1::PlaceRequest& request) { return ask<v1::PlaceResponse>(request); }
+  template <typename Out>
+  Result<Out> ask(const auto& request) {
+    std::promise<Result<Out>> answer;
     server_.loop(0).post([&] {
       engine_.answer(request, Context{{0, {}, BootClock::now() + net::kPatience}},
-                     Done<v1::PlaceResponse>{[&](auto got) { answer.set_value(std::move(got)); }});
+                     Done<Out>{[&](auto got) { answer.set_value(std::move(got)); }});
     });
     return answer.get_future().get();
   }
@@ -105,6 +108,7 @@ class PlacingNode {
   }
 
   const map::Map map_;
+  const Closures& closures_;
   Shelf shelf_;
   net::Router router_;
   net::Server server_{{}};
@@ -243,6 +247,53 @@ TEST_F(PlaceByRegion, SendsNoPlaceWhileAReplicaMayLackThatCall) {
   stage(7, 2);
   follow_fleets(std::array{30});
   EXPECT_EQ(total(&PlacingNode::places), 0);
+}
+
+// 150 km from south to north, with a copy of every street to the west, as a turn restriction would make.
+map::Map strip_with_copies() {
+  constexpr uint32_t kColumns = 20;
+  const Plane plane{Coordinate::from_degrees(10, 45)};
+  test::NetworkBuilder builder;
+  for (uint32_t row = 0; row < 750; ++row) {
+    for (uint32_t column = 0; column < kColumns; ++column) {
+      const JunctionId id = builder.add_junction(plane.to_coordinate({column * 200.0, row * 200.0}));
+      if (row > 0) builder.add_road(JunctionId{id.value - kColumns}, id);
+      if (column == 0) continue;
+      builder.add_road(JunctionId{id.value - 1}, id);
+      builder.add_copy();
+    }
+  }
+  return test::make_map(std::move(builder).finish(), {.region_segments = 8000});
+}
+
+TEST(FarPoints, ATripToAJunctionBesideCopiesNeedsNoneOfItsRoads) {
+  const map::Map map = strip_with_copies();
+  const Closures open{map, {}};
+  const auto [south, north] = std::ranges::minmax(map.arrays().points, {}, &Coordinate::y);
+  const RegionId home = map.region_grid().at(south), away = map.region_grid().at(north);
+  const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
+  cluster::ViewSource views;
+  PlacingNode whole{views, map, open}, node{views, test::in_parts(map, is_cut_off), open};
+  views.publish(test::query_view({whole.url()}, std::vector(map.regions().size(), std::vector<uint32_t>{0})));
+  whole.stage(7, [](RegionId) { return true; }, kOwnFeatureLevel);
+  node.stage(7, [&](RegionId region) { return region == home; }, kOwnFeatureLevel);
+  *is_cut_off = true;
+
+  Random random{1};
+  const auto junction_in = [&](RegionId region) {
+    const IdRange<SegmentId> segments = map.region(region).segments;
+    return point_on(map, {SegmentId{segments.first.value + random.below(segments.size())}, 0}, false);
+  };
+  for (int trip = 0; trip < 50; ++trip) {
+    v1::MatrixRequest request;
+    *request.add_sources() = junction_in(home);
+    *request.add_targets() = junction_in(away);
+    ASSERT_FALSE(RoadsNeeded::are_there(node.staged()->costs.map(), request.targets(0)));
+    const Result<v1::MatrixResponse> got = node.ask<v1::MatrixResponse>(request);
+    ASSERT_TRUE(got) << got.error().message;
+    EXPECT_EQ(got->durations_ms(0), value_or_fail(whole.ask<v1::MatrixResponse>(request)).durations_ms(0));
+  }
+  EXPECT_EQ(node.faults(), 0);
 }
 
 }  // namespace

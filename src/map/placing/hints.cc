@@ -347,6 +347,15 @@ std::string with_checksum(const Map& map, const Pin& asked, std::string fields) 
 
 std::string vouched_for(std::string_view hint) { return voucher() + std::string{hint}; }
 
+// The start's hint stands where a driver's memory would, so take_hint passes over it.
+std::string vouched_with_start(std::string_view end, std::string_view start) {
+  return vouched_for(end) + kBeforeMemory + vouched_for(start);
+}
+
+std::string_view start_hint_in(std::string_view hint) {
+  return drop_voucher(hint) ? hint.substr(std::min(hint.find(kBeforeVoucher), hint.size())) : std::string_view{};
+}
+
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap, Seal seal) {
   if (pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const bool is_vouched_for = drop_voucher(hint);

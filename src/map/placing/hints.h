@@ -39,6 +39,10 @@ HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap,
 
 // For a hint that a replica has made. This process then takes it without reading its roads, which it may lack.
 std::string vouched_for(std::string_view hint);
+// The same for an end's hint, which then also carries the hint of a start at the same point.
+std::string vouched_with_start(std::string_view end, std::string_view start);
+// Gives that start's hint, vouched for. It is empty for any other hint.
+std::string_view start_hint_in(std::string_view hint);
 
 // Whether a segment that a hint names can be read. The roads near a pin are there when it is placed, so any others are
 // too far from it.

@@ -91,7 +91,9 @@ class FarPoints {
     const auto& placements = far.role == Role::kStart ? placed.source_positions() : placed.target_positions();
     if (placements.empty() || !placed.moved().empty() || placed.snapshot().map() != map_.id()) return false;
     if (placements[0].hint().empty()) return false;
-    far.point->set_hint(map::vouched_for(placements[0].hint()));
+    const bool adds_start = far.role == Role::kEnd && !placed.source_positions().empty();
+    far.point->set_hint(adds_start ? map::vouched_with_start(placements[0].hint(), placed.source_positions(0).hint())
+                                   : map::vouched_for(placements[0].hint()));
     const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
     const bool may_have_passed =
         !far.point->via().empty() || placer.pin_of(*far.point, far.role, map_.profile()).leeway.stands;
