@@ -135,8 +135,8 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
   map::Pin pin = asked_pin(point, Role::kStart);
   map::Snap car;
   // A trail may tell a car more than it tells an end.
-  return map::take_hint(map, hint, pin, car, hash_with_hint_key) == map::HintGives::kPinAndSnap &&
-         pin.trail == 0 && closures::is_clear_with_start(map, costs_.barriers, end, car);
+  return map::take_hint(map, hint, pin, car, hash_with_hint_key) == map::HintGives::kPinAndSnap && pin.trail == 0 &&
+         closures::is_clear_with_start(map, costs_.barriers, end, car);
 }
 
 bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {

@@ -125,7 +125,8 @@ TEST(StartHints, ChangeNoEndWhateverTheClosuresThatTheyWereMadeUnder) {
       for (int i = 0; i < plain.targets_size(); ++i) {
         v1::Point& end = *hinted.mutable_targets(i);
         end.set_hint(map::vouched_with_start(first.target_positions(i).hint(), first.source_positions(i).hint()));
-        if (closures::is_beside_copies(town.map, placer.pin_of(end, Role::kEnd), placer.snap(end, Role::kEnd, Profile::kCar)))
+        if (closures::is_beside_copies(town.map, placer.pin_of(end, Role::kEnd),
+                                       placer.snap(end, Role::kEnd, Profile::kCar)))
           ++beside_copies[int{placer.is_placed_by_hint(end, Role::kEnd, Profile::kCar)}];
       }
       ASSERT_EQ(now.solve<MatrixJob>(hinted)->SerializeAsString(), now.solve<MatrixJob>(plain)->SerializeAsString())
