@@ -97,6 +97,8 @@ class SimulatedCluster::Program {
       pb::RegionReport& one = *report.add_regions();
       one.set_region(region.value);
       one.set_load(static_cast<float>(conditions_.load[region] + conditions_.matching[region]));
+      one.set_matched(conditions_.replaying.count(region));
+      if (conditions_.is_restoring) continue;
       one.set_age_ms(to_ms(now - conditions_.matched_at + conditions_.behind + conditions_.behind_in[region]));
     }
     if (directory.self().role() != pb::QUERY && cluster_.shape_.owner_bytes > 0)

@@ -52,6 +52,9 @@ struct Conditions {
   // How far behind the regions that it owns are, although they advance, and how much further some are.
   Duration behind{};
   std::map<RegionId, Duration> behind_in;
+  // While set, no region that it owns has caught up, and only those in `replaying` have matched anything.
+  bool is_restoring = false;
+  std::set<RegionId> replaying;
   std::map<RegionId, double> load;
   double hops_per_second = 0;
   // The load of an owner. That of calls is made anew at each step.

@@ -52,6 +52,16 @@ bool has_caught_up(const Ownership& one) {
   return report != nullptr && report->has_age_ms() && std::cmp_less(report->age_ms(), to_ms(kCaughtUpWithin));
 }
 
+bool has_been_complete(const Ownership& one) {
+  const pb::RegionReport* report = one.owner != nullptr ? one.owner->report_on(one.map, one.region) : nullptr;
+  return report != nullptr && report->has_age_ms();
+}
+
+bool has_work_to_lose(const Ownership& one) {
+  const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
+  return one.went_to_heir || (report != nullptr && report->matched() + report->unmatched() > 0);
+}
+
 bool is_followed_by(const Ownership& one, const Member& node) {
   const pb::FollowerReport* report = node.following(one.map, one.region);
   return report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
@@ -121,13 +131,40 @@ class Round {
         [&](const Ownership& one) { return taker_of(one) == nullptr || (is_stalled(one) && takes_from_stalled); });
     std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
     for (Ownership* one : needy) {
-      Taker* taker = heir_of(*one);
-      if (taker == nullptr) taker = lightest_for(*one);
+      Taker* const heir = heir_of(*one);
+      Taker* const taker = heir != nullptr ? heir : lightest_for(*one);
       const Taker* stalled = taker_of(*one);
       if (taker == nullptr && one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
       if (taker == nullptr || (stalled != nullptr && !taker->can_relieve(*one))) continue;
       if (stalled != nullptr) bench_[stalled->member->start] = now_ + kBenchedFor;
       give(*one, *taker);
+      one->went_to_heir = heir != nullptr;
+    }
+  }
+
+  // After a power cut, the first traffic node to report gets every region. One that comes while no region has caught up
+  // takes its share at once, from those that are still being restored, as they have little work to lose. A node that
+  // has any region takes none, so nothing moves to and fro.
+  void deal_to_latecomers() {
+    if (std::ranges::any_of(regions_, has_been_complete)) return;
+    std::vector<Taker*> latecomers;
+    for (auto& [index, taker] : takers_) {
+      if (taker.segments == 0 && !taker.benched) latecomers.push_back(&taker);
+    }
+    if (latecomers.empty()) return;
+    std::vector<Ownership*> unbegun =
+        oldest_first([this](const Ownership& one) { return taker_of(one) != nullptr && !has_work_to_lose(one); });
+    std::ranges::stable_sort(unbegun, std::greater{}, &Ownership::segments);
+    while (!unbegun.empty()) {
+      // This is the largest of the fullest node.
+      const auto next =
+          std::ranges::max_element(unbegun, {}, [this](auto* one) { return taker_of(*one)->fullness(0); });
+      Ownership& one = **next;
+      unbegun.erase(next);
+      Taker& to = **std::ranges::min_element(latecomers, {}, [&](const Taker* taker) {
+        return std::pair{!taker->has_room_for(one), taker->fullness(one.segments)};
+      });
+      if (to.has_room_for(one) && to.fullness(one.segments) < taker_of(one)->fullness(0)) give(one, to);
     }
   }
 
@@ -200,6 +237,8 @@ class Round {
  private:
   struct Taker {
     double busyness(double more) const { return (weight + more) / member->threads(); }
+    // A load that was measured during a start says little, so this goes by size.
+    double fullness(double more) const { return (segments + more) / member->threads(); }
     bool is_behind() const { return age > kFarBehind; }
     // When all nodes are overloaded, regions stall for want of cores. One that is really stuck goes on ageing.
     bool can_relieve(const Ownership& stalled) const {
@@ -281,6 +320,7 @@ class Round {
     }
     one.owner = one.successor = nullptr;
     one.lacks_room = true;
+    one.went_to_heir = false;
     one.since = now_;
   }
 
@@ -339,9 +379,11 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
   if (round.is_outage()) recovered_at_ = now + kRecoveryTime;
   round.relieve_the_overfull();
   round.place_the_needy(now >= recovered_at_);
+  const bool has_traffic_nodes = !nodes.empty() && nodes.front()->node.role() == pb::TRAFFIC;
+  // The next map's owners carry weeks over before they match, and that work would be lost.
+  if (has_traffic_nodes && takes_turns) round.deal_to_latecomers();
   round.turn_to_reserves(reserves, room);
   if (takes_turns) round.take_turns();
-  const bool has_traffic_nodes = !nodes.empty() && nodes.front()->node.role() == pb::TRAFFIC;
   if (const auto moving = std::ranges::find_if(regions_, &Ownership::successor); moving != regions_.end()) {
     round.review_move(*moving);
   } else if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {

@@ -30,6 +30,8 @@ class OwnerPlanner {
     const Member* owner = nullptr;
     // Whether that is why it has no owner.
     bool lacks_room = false;
+    // Whether its owner got it for having been its follower.
+    bool went_to_heir = false;
     // When it got its owner, or began to lack room.
     Instant since;
     // The greatest age that its owner has reported, fading as the load does.
