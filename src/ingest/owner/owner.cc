@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <stdexcept>
 
 #include "base/hash.h"
 #include "base/scope_exit.h"
@@ -137,7 +138,9 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
   auto clock = [&loop = shop_.loop, &workers = shop_.workers, counts_waits = shop_.is_owner_behind] {
     return counts_waits ? loop.now().time_since_epoch() : workers.thread_time();
   };
-  auto timed = [clock, busy_s = busy_s_, job = std::move(job)]() mutable {
+  auto timed = [clock, busy_s = busy_s_, life = std::weak_ptr{life_}, job = std::move(job)]() mutable {
+    // After a restart a job can queue for many seconds, in which its region may go to another node. Nobody hears this.
+    if (life.expired()) throw std::runtime_error{"its owner has ended"};
     const ScopeExit charge{[&, began = clock()] { *busy_s += to_seconds(clock() - began); }};
     return job();
   };

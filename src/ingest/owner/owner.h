@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "cluster/cluster.pb.h"
 #include "ingest/history/week_fetcher.h"
@@ -147,6 +148,8 @@ class Owner {
 
   std::optional<Instant> complete_as_of_;
   std::shared_ptr<std::atomic<double>> busy_s_ = std::make_shared<std::atomic<double>>(0);
+  // Workers tell by this whether the owner has ended.
+  const std::shared_ptr<std::monostate> life_ = std::make_shared<std::monostate>();
   Instant last_report_;
   net::Scope scope_;
 };
