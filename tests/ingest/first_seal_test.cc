@@ -122,7 +122,9 @@ class FirstSeal : public testing::Test {
     net::call(leader_, "http://owner:1", snapshot::kSeal, request, 2min,
               [this](Result<snapshot::pb::SealReply> reply) { reply_ = std::move(reply); });
   }
-  bool is_answered() { return world_.run_until([this] { return reply_.has_value(); }, 2min) && reply_->has_value(); }
+  bool is_answered() {
+    return world_.run_until([this] { return reply_.has_value(); }, 2min) && reply_->has_value();
+  }
   // How much of the feed since the start the seal covers.
   Duration new_feed() const {
     const uint64_t covered = store::Coverage{(*reply_)->seal().coverage()}.of(kWriter).index;
