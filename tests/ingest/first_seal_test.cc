@@ -37,7 +37,7 @@ struct GrowingStore {
     scope.serve(machine.router(), store::wire::kPutBlob, [this](const auto& call) {
       ++puts;
       store::pb::BlobName name;
-      name.set_hash(hash64(call.request().data()));
+      name.set_hash(damages_blobs ? 0 : hash64(call.request().data()));
       scope.after(kPutTakes, [call, name] { call.reply(name); });
     });
   }
@@ -68,6 +68,7 @@ struct GrowingStore {
   const int64_t began_ms;
   size_t reads = 0;
   size_t puts = 0;
+  bool damages_blobs = false;
 };
 
 // Its first job is the restore.
@@ -111,15 +112,19 @@ class FirstSeal : public testing::Test {
   void ask(After after, Duration hold = 1min) {
     world_.run_for(1min);
     stored_at_start_ = store_.batches();
-    snapshot::pb::SealRequest request;
+    snapshot::pb::SealRequest& request = request_;
     request.set_map(SimulatedCluster::map().id());
-    request.set_unix_ms(leader_.unix_ms());
     request.set_hold_ms(to_ms(hold));
     request.set_undated(after == After::kPowerCut);
     up_to(stored_at_start_).save(*request.mutable_previous()->mutable_coverage());
     up_to(1).save(*request.mutable_previous()->mutable_checkpoint()->mutable_coverage());
     *request.mutable_at_least() = request.previous().coverage();
-    net::call(leader_, "http://owner:1", snapshot::kSeal, request, 2min,
+    send();
+  }
+  void send() {
+    reply_.reset();
+    request_.set_unix_ms(leader_.unix_ms());
+    net::call(leader_, "http://owner:1", snapshot::kSeal, request_, 2min,
               [this](Result<snapshot::pb::SealReply> reply) { reply_ = std::move(reply); });
   }
   bool is_answered() {
@@ -144,6 +149,7 @@ class FirstSeal : public testing::Test {
                               .program<SlowNode>()
                               ->workers;
   uint64_t stored_at_start_ = 0;
+  snapshot::pb::SealRequest request_;
   std::optional<Result<snapshot::pb::SealReply>> reply_;
 };
 
@@ -171,6 +177,15 @@ TEST_F(FirstSeal, AfterAPowerCutPausesMatchingAndWaitsBehindNoReplay) {
   ASSERT_TRUE(is_answered());
   world_.run_for(1s);
   EXPECT_GT(workers_.paces.size(), expected.size());
+}
+
+TEST_F(FirstSeal, ThatHasFailedIsMadeAgainBesideMatching) {
+  store_.damages_blobs = true;
+  ask(After::kPowerCut);
+  ASSERT_FALSE(is_answered());
+  store_.puts = 0;
+  send();
+  EXPECT_GT(jobs_while_seal_is_stored(), 0);
 }
 
 TEST_F(FirstSeal, AfterAMoveIsMadeBesideMatching) {

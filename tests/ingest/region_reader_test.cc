@@ -36,6 +36,7 @@ struct SlowStore {
     store::pb::ReadReply reply;
     up_to(kBatches).save(*reply.mutable_limits());
     reply.set_complete_age_us(1);
+    // These bytes are another region's. Each byte of a batch is its number.
     reply.mutable_data()->resize(kBatchBytes);
     for (const store::pb::Cursor& cursor : request.cursors()) {
       const uint64_t next = store::Coverage{cursor.from()}.of(kWriter).index + 1;
@@ -48,6 +49,8 @@ struct SlowStore {
       run.set_epoch(1);
       run.add_indexes(next);
       run.add_sizes(kBatchBytes);
+      run.set_offset(reply.data().size());
+      reply.mutable_data()->append(kBatchBytes, static_cast<char>(next));
     }
     return reply;
   }
@@ -103,6 +106,20 @@ TEST_F(Backlog, IsReadAheadOnlyAsFarAsThereIsRoom) {
   readers_.start(0, kRoomBytes / 4);
   world_.run_for(1min);
   EXPECT_EQ(store_.calls, kBatches / 2);
+}
+
+TEST_F(Backlog, BeyondOneTurnKeepsOnlyTheRegionsOwnBytes) {
+  RegionReader& reader = readers_.start(0, kRoomBytes);
+  world_.run_for(1min);
+  reader.take_reads(SIZE_MAX);
+  size_t batch = 12;
+  while (reader.has_reads()) {
+    for (const store::RegionRead& read : reader.take_reads(SIZE_MAX)) {
+      EXPECT_EQ(read.storage->size(), kBatchBytes);
+      EXPECT_TRUE(read.items.at(0).bytes == std::string(kBatchBytes, static_cast<char>(++batch)));
+    }
+  }
+  EXPECT_EQ(batch, kBatches);
 }
 
 TEST_F(Backlog, ThatWasReadAheadIsTakenOnceInShortTurnsOfWhichOnlyTheLastEndsIt) {

@@ -401,7 +401,8 @@ net::Task<> Owner::start_seal() {
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
   log_.add(tracker_->take_recorded());
   net::Task<> finishing = finish_seal(std::move(call), std::move(made.first), std::move(made.second));
-  if (is_undated_ && !has_sealed_) co_return co_await finishing;
+  // It pauses only once, or it would hardly match while its seals failed.
+  if (!std::exchange(has_drafted_, true) && is_undated_) co_return co_await finishing;
   scope_.spawn(std::move(finishing));
 }
 

@@ -136,6 +136,7 @@ class Owner {
   // When it was last short of the seal that it started from.
   Instant replayed_;
   bool is_copied_ = false;
+  bool has_drafted_ = false;
   bool has_sealed_ = false;
   bool sealing_ = false;
   // Those of the seal that is being made from its draft.

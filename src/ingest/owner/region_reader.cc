@@ -21,6 +21,19 @@ constexpr Duration kBriefly = 2s;
 
 size_t bytes_in(const store::RegionRead& read) { return fixes_in(read) * traffic::kPackedFixBytes; }
 
+// A read's bytes lie in a reply that has those of all other regions in its call, and keep all of that in memory.
+void let_go_of_reply(store::RegionRead& read) {
+  size_t size = 0;
+  for (const store::RegionRead::Item& item : read.items) size += item.bytes.size();
+  const auto own = std::make_shared<std::string>(size, '\0');
+  char* next = own->data();
+  for (store::RegionRead::Item& item : read.items) {
+    item.bytes = {next, item.bytes.copy(next, item.bytes.size())};
+    next += item.bytes.size();
+  }
+  read.storage = own;
+}
+
 }  // namespace
 
 snapshot::pb::Seal start_after(const store::Coverage& taken, const snapshot::pb::Seal& last) {
@@ -70,6 +83,7 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   cursor_ = read->coverage;
   unread_bytes_ = read->unread_bytes;
   queued_bytes_ += bytes_in(*read);
+  if (queue_.size() >= kReadsInTurn) let_go_of_reply(*read);
   queue_.push_back(std::move(*read));
   co_return Result<>{};
 }
