@@ -58,6 +58,7 @@ Regions whose checkpoints are equally old now share those scans. That was not ru
 
 ## What stands in the way
 
+- A traffic node that came back a moment after another [got no region](late-traffic-nodes.md). That is fixed.
 - Regions that have sealed go on matching and sealing at full priority. On the busiest machine they took the core from the last ones, which caught up 8 to 11 s after the first. Making them yield was not tried, as the leader takes an owner that is 7 s late for stalled.
 - Regions could be dealt by their probes, which their last seals do not tell.
 - From the last seal to the last degraded answer, 1 to 5 s pass for the round, staging and the lease.
