@@ -9,7 +9,7 @@ At a platform's full size, 0.11.0 had no new probes in a snapshot for 70 s after
 | 5.7 | One traffic node had just been taken for silent, as had every query node. The other reported, and was given all 31 regions |
 | 5.8 | The first was heard again, and got none. Balance moves a region only after 20 s, one at a time, and not while it has a backlog of its own |
 | 8 to 33 | One node restored 31 regions, which took up to 52 s each. The other used 0.02 cores |
-| 33 to 68 | Ingest nodes adopted eight regions, and gave them back. That took 2 to 3.5 cores of the one busy machine |
+| 33 to 68 | Ingest nodes adopted eight regions, and gave them back. That took about 2 cores of the one busy machine |
 | 84 | Eleven regions had stalled for a minute, and went to the other node, to start again. Four of them had just caught up |
 | 129 | Six of those started a third time, as their probes had been trimmed |
 
@@ -53,7 +53,7 @@ A later run at full size had the earlier changes but not these. Its three nodes 
 |---|---|
 | Until the first request for a seal | 8 |
 | The first region is restored, half are, and the last is | 15, 21, 30 |
-| The first has caught up, half have, and the last has | 26, 35, 60 |
+| The first has caught up, half have, and the last has | 26, 36, 60 |
 
-No region was adopted or started twice in that minute, and the machines had under one idle core of eight in most samples. So **12 s is missed by far, for want of cores.** In the first 20 s of the restore the kernel took 2 to 4 cores, while each traffic node grew by 9 GB. The last four regions were all on one machine, and ended 10 to 13 s after the others.
+No region was adopted or started twice in that minute, and the machines had under one idle core of eight in most samples. So **12 s is missed by far, for want of cores.** In the first 20 s of the restore the kernel took 2 to 4 cores, while each traffic node grew by about 10 GB. The last four regions were all on one machine, and ended 9 to 13 s after the others.
 In the next minute regions moved for the sake of balance, one of them twice, probably because their loads were still those of the replay.
