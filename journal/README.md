@@ -64,6 +64,10 @@ untuned study that came before this code.
 | [A safe default](safe-default.md), [one list of what is confirmed](one-list-of-what-is-confirmed.md) | What vouches for an ingest node's disk; what backups, restores and rescues carry |
 | [Overrides' lifetimes](override-lifetimes.md), [no minority moves the time](no-minority-moves-the-time.md) | How long an override lasts when clocks step; the median of the boot clocks, and counting each sender once |
 | [Each fix once](each-fix-once.md), [old queues](old-queues.md), [late crowds](late-crowds.md) | Whether a fix is new; dating a queue that was learned as traffic; telling an upload from a late feed |
+| [Memory for labels](memory-for-labels.md), [slabs](slabs.md) | Labels by what they save for each byte; the allocator for calls, and compiling with a profile |
+| [`Place` on a split map](place-by-region.md), [calls near borders](calls-near-borders.md) | Dividing a call by replicas; labels that owe their lengths, and the search by gates across regions |
+| [Batches in order](batches-in-order.md), [failures in calm](failures-in-calm.md) | Finishing a round's batches as they came; how long work yields to calls |
+| [Restarts](restarts.md), [restore and replay](restore-and-replay.md), [late traffic nodes](late-traffic-nodes.md) | A query node gets its regions back; where a power cut's seconds go on traffic nodes |
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
@@ -93,6 +97,7 @@ untuned study that came before this code.
 | [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [the third](third-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
 | [The fourth stage](fourth-stage.md), [its promises](last-promises-of-0.11.md), [the old cases](old-cases.md) | What the release meets and misses, and its last checks |
 | [The first stage of 0.11.1](first-stage-of-0.11.1.md), [its changed tests](changed-tests-of-0.11.1.md) | What was fixed, what the fixes broke and cost, and what is left |
+| [The second stage of 0.11.1](second-stage-of-0.11.1.md) | The targets for speed, the releases timed in turn, and what the work broke |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |
