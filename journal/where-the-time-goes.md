@@ -333,3 +333,102 @@ The work on speed for 0.11.1 was measured at an eighth of the size or less, wher
 **What share of the platform's load do twelve machines of 8 cores carry now, beside 0.11.0 on the same machines, also with a zone lost? How soon are nodes back after a restart and a power cut, and which of the known faults at the limits still break a promise?**
 
 The smallest cluster for it is those twelve and ten callers, as six were short of CPU at half of the load. The query machines join only once the others have built the map.
+
+## The fourth run
+
+**The 96 cores now carry 60% of the load in calm, and 40% of the calls with a zone lost. 0.11.0 carried 30% on the same machines. But the three traffic machines still cannot spare one, and refuse pushes in every large fault.**
+Every figure is from one run, with all 2 M probes a second. The query machines were Zen 4, and their hosts took 3% to 6% of their time. The ten callers were about half idle, and both programs had the new load tool.
+
+0.11.0 ran first, for eleven minutes. Then 2372a4db ran for 25, on a new cluster. That showed [a fault that fed itself](bugs/lead-regions-take-turns-after-a-fault.md), and its nodes were killed and started again with the first half of the fix, and eight minutes later with the code of the stage's end.
+So the steps in calm are of 2372a4db, and the last column of the faults is of the final code.
+
+| Program | Share | Seconds | Query cores; of those, staging | Matching median; p99, ms | The p99 in the worst 10 s | Single matching calls that failed | A round's median; p99, ms | Trips and routes that failed |
+|---|---|---|---|---|---|---|---|---|
+| 03246728 | 20% | 60 | 21; 5.8 | 4.2; 31 | 59 | 1 of 312,093 | 96; 285 | None |
+| 03246728 | **30%** | 90 | 31; 9.7 | 4.5; 46 | 78 | 7 of 703,127 | 162; 442 | None |
+| 03246728 | 45% | 70 | 42; 8.8 | 8.0; 111 | 277 | 448 of 818,449, and 3% of `Place` | 352; 1,191 | 0.7% |
+| 03246728 | 60% | 50 | 51; 8.1 | 39; over 1% failed | Over 1% failed | **1.8%** | 675; 1,921 | **19%** |
+| 2372a4db | 20% | 60 | 21; 7.7 | 3.8; 20 | 56 | None | 60; 186 | 18 |
+| 2372a4db | 30% | 90 | 26; 7.1 | 4.5; 21 | 58 | None | 112; 281 | 13 |
+| 2372a4db | 45% | 70 | 35; 9.7 | 4.9; 27 | 65 | None | 168; 440 | 5 |
+| 2372a4db | 60%, its first seconds | 50 | 41; 7.0 | 9.4; 70 | **Over 1% failed** | **0.4%** | 308; 885 | **3.4%** |
+| 2372a4db | **60%**, after those | 150 | 36; 5.7 | 4.8; 33 | 127 | None of 2.3 M, and 0.05% of `Place` | 234; 621 | 1 |
+
+A median or a p99 is the median of those of each caller's 10 s. The failures at 60% all came in the 20 s after the downtown had moved, 20 s after the step up. Its next two moves failed nothing. Nothing above 60% was tried in calm.
+At 30% the rounds fell only to 0.69 and 0.64 of 0.11.0's, and calls took 19 cores for 21. So the gain is smaller here than [on one machine](second-stage-of-0.11.1.md#timed-in-turn) at the same load, and shows as the load rises.
+
+The few trips that failed in calm [waited for far roads](bugs/far-ends-beside-copies-fetch-roads.md). None did with the final code, but by then the nodes had nearly the whole map, so that does not confirm the fix.
+**A jam showed after 111 s** at 60%. No answer went back. The checkers reached their verdict: none of 7,845 matching calls from four strips differed from Dijkstra's, nor of 1,155 other calls.
+They could not check 99 more, for which the store no longer had a blob. Its snapshots were limited to 2 GiB, which is the likely cause. The step of 0.11.0 was not checked, as its checkers gave up before the first call.
+
+### The time beside the limit
+
+| At 60%, for 150 s | Measured | The limit, counted as before | Target |
+|---|---|---|---|
+| A matching call, of all callers: median; p99 | 5.2; 48 ms | 2.4; 15 ms | Bare + 5 ms: **missed** |
+| A round's batch at p99 | 648 ms | 17 ms | 100 ms: **missed** |
+| A snapshot, until it answers | 8.0 s | 1.6 s | |
+| The oldest answer | 43 s | | 30 s: **missed** |
+| Query cores for calls; for staging | 30; 5.7 | 4.8 | Staging 5: **missed** |
+
+| Single matching call, ms | Median | p90 | p99 | Last | Mean up to p90 | Mean of the slowest 1% |
+|---|---|---|---|---|---|---|
+| The caller's own lateness | 0.16 | 1.0 | 26 | 125 | 0.40 | 37 |
+| Earlier tries | 0 | 0 | 0 | 85 | 0 | 5.0 |
+| Network, and the caller's reading | 2.9 | 8.5 | 22 | 87 | 3.5 | 18 |
+| The node's queue | 0.01 | 0.06 | 2.9 | 65 | 0.05 | 2.7 |
+| Work | 0.12 | 0.42 | 2.1 | 40 | 0.21 | 0.26 |
+| Hop, which 45% took | 0 | 6.0 | 20 | 62 | 1.6 | 8.5 |
+| **All** | **5.2** | **17** | **48** | 152 | 5.7 | 71 |
+| A batch of a round: its queue | 45 | 231 | 430 | 731 | 70 | 333 |
+| Its shares on other nodes | 0 | 229 | 459 | 913 | 61 | 261 |
+| All of it | 217 | 412 | 648 | 1,109 | 196 | 732 |
+
+**Why the last were last: their caller was late.** The one that had the downtown sent 16% of the calls and 64% of the slowest 1%, and 31% of those were due in the 200 ms after a round's start. The last batches waited for the ones before them.
+
+| Seconds from the round's start, in the median snapshot | Half of the machines | 90% | The last | The last, at worst | The last was |
+|---|---|---|---|---|---|
+| Sealed | 4.2 | 4.4 | 4.4 | 5.6 | One machine in 60% of rounds |
+| Committed | 2.0 | 2.2 | 2.2 | 4.3 | One machine in 75% |
+| Staged | 8.1 | 8.1 | 8.1 | | One of two, in 95% |
+| Switched | 8.0 | 8.1 | 8.1 | 8.9 | Any |
+
+| Cores | Nine query machines, of 72 | Three ingest and traffic machines, of 24 |
+|---|---|---|
+| The nodes, with their time in the kernel | 36: serving 17, batches 7.8, `Place` and matrices 4.8, staging 5.7 | 12: owners 4.2, work that yields 4.1, ingest 2.6 |
+| Sending: the tunnel | 5.6, for 400 MB a second | 1.0, for 290 MB |
+| The machines' own agent | 5.3 | 0.7 |
+| Waiting for a disk | 0.1, for 3,200 pages of the map a second | 0.2, for 1,100 |
+| Taken by the host | 2.3 | 0.5 |
+| Idle | 20 | 9.1 |
+| Threads that were ready, and waited for a core | Serving 11, batches 20, `Place` 14, staging 15 | Owners 5.2, work that yields 4.7, ingest 3.4 |
+
+Staging took 5.7 cores while the period was 15 s, and 7 to 10 while it was not. One traffic machine's host took up to 3.6 of its cores in the first minutes. So regions left it about once a minute, and each move ended the rest. With 0.11.0 the longer period did begin here.
+
+### Its faults
+
+These were at a quarter of the load, unless stated. Times after a power cut count from the nodes' start.
+
+| Fault | 0.11.0 | 2372a4db | The final code |
+|---|---|---|---|
+| A query node restarts: seconds to stop; to be ready | 30; 17 | 11; **9.1 and 9.2,** or 11.2 with a cold cache. No matching call failed | |
+| A zone is cut off for 100 s, at 60% | | **3.6% of single matching calls failed,** and 29% of trips. Pushes were refused on and off for four minutes more, and ages reached 168 s | |
+| The same at 40% | | | 4 of 1.04 M failed, and no trip. **13% of pushes were refused,** and 18% in the next 70 s. Ages reached 96 s |
+| All twelve machines lose power | Query nodes were ready in 16 to 35 s. Answers were degraded for 200 s, and 244 s old. But one traffic node did not start, by a fault of the method, and no writes were lost | Ready in 18 to 20 s, and degraded for 75 s. **It never recovered:** pushes were refused on and off for eight minutes, with ages of up to 197 s | Ready in 20 to 22 s, and calls failed until then. The last region caught up after **46 s.** Answers were **degraded for 70 s** and 172 s old, and pushes were refused for 20 s more |
+| The ingest and traffic nodes restart as the runbook says, in five minutes | | | No call failed. **22% of pushes were refused,** most in the last two minutes, and ages reached **165 s** a minute after the end. Ingest nodes were ready in 19 to 37 s, and traffic nodes still took 52 to 58 s to stop |
+| 5 M probes from a stadium, with their owner killed | | | It came before the row above had passed, and **97% of its batches were refused.** So it shows only the kill: 57% of all pushes were refused in the next 140 s, and ages reached **226 s.** The run ended before it had recovered |
+| 150 departures a second | | 79 of them failed in the first 30 s, and no ordinary call | |
+| 150 calls a second with a new `avoid`, for 30 s | | **97% of them failed.** So did 0.2% of the ordinary matching calls, and 15% of trips and of `Place` | |
+| Then the whole load, for 30 s | | A third of the matching calls failed. No node was killed, and all was well 10 s after | |
+| An ingest and traffic machine loses a quarter of its packets | | Six closures were confirmed in 0.9 to 4.2 s. Their time to answers was not measured, and pushes were being refused already | |
+
+No map switch was run. These disks hold one such map, and the time for a smaller one went into the traffic nodes' memory. It all took 230 core-hours.
+
+### What stands in the way
+
+1. **Traffic nodes' memory.** With the fix they still had 370 to 500 bytes a segment, 150 s after the power cut, and at most one region had a follower. 0.11.0 had about 260 in its first minutes, and 23 followers.
+   How much of that is the cluster's age, and how much the state that 0.11.1 keeps for each driver, was not separated. Two nodes then hold about 70% of the map, so regions take turns, and pushes are refused once 2 GiB of probes wait.
+2. **Cores after a power cut.** All regions restore at once, in 11 to 18 s each, and then replay for as long. Query nodes are ready about 10 s after the store serves, which is not traced.
+3. **Six query machines have about 34 cores for their nodes,** after the tunnel, the agent and the host. The load of 60% needs 36 on nine, so it cannot spare a zone without another quarter off.
+4. **Serving takes half of a query node,** and the network and the hop are 90% of a call. The searches are no longer the cost.
+5. **A moved downtown** overloads its three replicas until others have loaded it, and query nodes still come to have 13 GB of the map's 14.

@@ -1,6 +1,6 @@
 # Regions went on taking turns long after a zone came back
 
-Status: the growth of owners' memory is fixed, as measured on 4 M segments. Found by the run at full size, before 0.11.1 was released.
+Status: fixed in part. At full size the cluster now recovers within 70 s of a zone's return, but [its traffic nodes are still larger than with 0.11.0](../where-the-time-goes.md#the-fourth-run). Found by the run at full size, before 0.11.1 was released.
 
 **Seen.** One zone of three was cut off for 100 s, with 120 M segments and 8 M drivers. Five minutes after it came back, regions still took turns and pushes were refused on and off.
 Each traffic node had 460 bytes for each of its segments, where 0.11.0 had 260.
