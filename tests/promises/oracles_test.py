@@ -120,9 +120,20 @@ COPY = FORWARD._replace(segment=3, is_copy=True)
 WRONG, MISSING = "wrong road", "missing position"
 
 
+def position_of(place):
+    return {"segment": place.segment, "offset": round(place.share * LAST_OFFSET)}
+
+
+def start_faults(roads, start, stop, arrival, barred=()):
+    """Of a route whose driver is on these roads. Its first stop is at `stop`, and its first leg ends at `arrival`."""
+    snap = Snap({}, False, {"positions": [position_of(start)]}, False).take_scores(roads)
+    snap.stop = Snap({}, True, {"positions": [position_of(arrival)]}, False).take_scores([stop])
+    return snap.faults(set(barred))
+
+
 def faults(places, roads=(FORWARD, BACKWARD, COPY), is_target=False, stated_m=8, nearer=(), barred=(), **more):
     """Of a source, or a pickup at the kerb, that an answer has put on these places."""
-    positions = [{"segment": each.segment, "offset": round(each.share * LAST_OFFSET)} for each in places]
+    positions = list(map(position_of, places))
     snap = Snap({"curb": is_target}, is_target, {"positions": positions, "distanceM": stated_m}, **more)
     return snap.take_scores(roads, nearer).faults(set(barred), set(barred))
 
@@ -193,17 +204,24 @@ class RuleTest(unittest.TestCase):
         self.assertEqual(faults([FORWARD._replace(segment=9)], barred=[1]), ["off its closed road"])
 
     def test_a_route_starts_behind_its_driver_only_at_a_stop_that_is_just_behind(self):
-        road = FORWARD._replace(share=0.5)
-        for share, is_at_stop, found in (
-            (0.3, True, []),
-            (0.3, False, [WRONG]),
-            (0.2, True, [WRONG]),
-            (0.6, True, [WRONG]),
-        ):
-            start = {"positions": [{"segment": road.segment, "offset": round(share * LAST_OFFSET)}]}
-            snap = Snap({}, False, start, False).take_scores([road])
-            snap.starts_at_its_stop = is_at_stop
-            self.assertEqual(snap.faults(), found)
+        driver = FORWARD._replace(share=0.5)
+        for start, stop, found in (0.3, 0.3, []), (0.3, 0.35, [WRONG]), (0.2, 0.2, [WRONG]), (0.6, 0.6, [WRONG]):
+            start, stop = (FORWARD._replace(share=share) for share in (start, stop))
+            self.assertEqual(start_faults([driver], start, stop, stop), found)
+
+    def test_that_stop_may_be_before_the_last_junction_only_on_a_way_that_leads_straight_on(self):
+        roads = [FORWARD._replace(share=0.1, ways_behind=[(7, 50)]), BACKWARD._replace(score_m=50)]
+        for segment, share, found in (7, 0.8, []), (7, 0.7, [WRONG]), (BACKWARD.segment, 0.95, [WRONG]):
+            stop = FORWARD._replace(segment=segment, share=share)
+            self.assertEqual(start_faults(roads, stop, stop, stop), found)
+
+    def test_that_stop_may_be_made_on_a_later_pass(self):
+        self.assertEqual(start_faults([FORWARD._replace(share=0.3)], FORWARD, FORWARD, BACKWARD), [])
+
+    def test_that_stop_may_be_behind_a_driver_who_has_turned_round_only_on_a_closed_road(self):
+        driver, stop = FORWARD._replace(joined=[(BACKWARD.segment, 0.8, 100, [])]), BACKWARD._replace(share=0.6)
+        self.assertEqual(start_faults([driver], stop, stop, stop, barred=[driver.segment]), [])
+        self.assertEqual(start_faults([driver], stop, stop, stop), [WRONG])
 
     def test_a_pickup_is_moved_to_an_open_road_and_past_none(self):
         for segment, nearer, found in [
@@ -215,6 +233,16 @@ class RuleTest(unittest.TestCase):
             self.assertEqual(
                 faults([place, FORWARD, COPY], is_target=True, barred=[1], moved_m=30, nearer=nearer), found
             )
+
+    def test_only_the_mouth_of_a_one_way_street_may_lie_past_an_open_road(self):
+        passed, mouth = ["moved past an open road"], FORWARD._replace(segment=9, share=1)
+        for road, moved_m, found in (
+            (FORWARD, 28, []),
+            (FORWARD, 34, passed),
+            (FORWARD._replace(share=0.26), 28, passed),
+            (FORWARD._replace(joined=[(BACKWARD.segment, 0.8, 100, [])]), 28, passed),
+        ):
+            self.assertEqual(faults([mouth, road], [road], True, barred=[1], moved_m=moved_m, nearer=[[7, 9]]), found)
 
     def test_a_moved_pickup_keeps_its_own_positions_and_gains_no_other_that_is_cut_off(self):
         for kept, found in [([1], []), ([], ["lost its own position"]), ([1, 7], ["moved to a closed road"])]:

@@ -40,6 +40,8 @@ constexpr double kEarthRadiusM = 6'371'008.8;
 constexpr double kDoubtM = 0.05;
 constexpr double kOtherDirectionM = 20;
 constexpr double kOnIslandM = 25;
+// The rule's limit is 45, and headings are rounded.
+constexpr double kStraightOnDegrees = 46;
 constexpr uint32_t kJunctionCm = 600;
 constexpr uint32_t kOneJunctionCm = 1200;
 // A driver may be put on a junction, and from there back to the mouth of a closure.
@@ -294,7 +296,7 @@ class Point {
       const double share_along = share_of_line(map.line_of(segment), candidate);
       const double share = segment.flags & Segment::kAgainstPoints ? 1 - share_along : share_along;
       std::cout << separator << '[';
-      print_fields(segment, candidate, share);
+      print_fields(junctions, candidate, share);
       std::cout << ",[";
       // Wider than the rule, which leaves the doubtful ones to the checker.
       if (std::min(share, 1 - share) * segment.length_cm < 2 * kJunctionCm) {
@@ -323,12 +325,15 @@ class Point {
     least_m = std::min(least_m, distance_m);
   }
 
-  // Prints the segment and share of each place to which a closure may take a point: the same one facing back, or for a
-  // driver a junction that roads join to it close by.
+  // Prints each place to which a closure may take a point: the same one facing back, or for a driver a junction that
+  // roads join to it close by.
   void print_joined(const Junctions& junctions, const Segment& road, double share) const {
     const char* separator = "";
     const auto print = [&](uint32_t id, double at) {
-      std::cout << std::exchange(separator, ",") << '[' << id << ',' << at << ']';
+      std::cout << std::exchange(separator, ",") << '[' << id << ',' << at << ','
+                << map_.segments()[id].length_cm / 100.0 << ',';
+      print_ways_behind(junctions, id);
+      std::cout << ']';
     };
     std::cout << '[';
     for (const uint32_t id : junctions.segments_at(road.head)) {
@@ -345,11 +350,28 @@ class Point {
     std::cout << ']';
   }
 
-  static void print_fields(const Segment& segment, const Candidate& candidate, double share) {
+  void print_fields(const Junctions& junctions, const Candidate& candidate, double share) const {
+    const Segment& segment = map_.segments()[candidate.segment];
     std::cout << candidate.segment << ',' << segment.road << ',' << candidate.piece << ','
               << bool(segment.flags & Segment::kAgainstPoints) << ',' << bool(segment.flags & Segment::kCopy) << ','
               << segment.length_cm / 100.0 << ',' << share << ',' << candidate.score_m << ',' << candidate.distance_m
-              << ',' << candidate.right_m;
+              << ',' << candidate.right_m << ',';
+    print_ways_behind(junctions, candidate.segment);
+  }
+
+  // Prints the segment and length of each way from which a car may go straight on into this one.
+  void print_ways_behind(const Junctions& junctions, uint32_t id) const {
+    const Segment& segment = map_.segments()[id];
+    const Vector ahead = line_from(map_, segment, false).second;
+    const char* separator = "";
+    std::cout << '[';
+    for (const uint32_t other : junctions.segments_at(segment.tail)) {
+      const Segment& way = map_.segments()[other];
+      if (std::ranges::count(map_.turns_of(other), id, &Turn::to) == 0) continue;
+      if (-line_from(map_, way, true).second.dot(ahead) < std::cos(kStraightOnDegrees * kRadiansPerDegree)) continue;
+      std::cout << std::exchange(separator, ",") << '[' << other << ',' << way.length_cm / 100.0 << ']';
+    }
+    std::cout << ']';
   }
 
   // Prints the ways into and out of the junction at a segment's tail or head. Their score is their penalty alone, and
@@ -372,8 +394,7 @@ class Point {
           const Vector forward = arrives ? Vector{-away.x, -away.y} : away;
           const double score_m = penalty_m(original, forward) + (segment.flags & Segment::kDestinationOnly ? 100 : 0);
           std::cout << std::exchange(separator, ",") << '[';
-          print_fields(map.segments()[id], {id, 0, 0, score_m, distance_m, forward.x * place.y - forward.y * place.x},
-                       arrives);
+          print_fields(junctions, {id, 0, 0, score_m, distance_m, forward.x * place.y - forward.y * place.x}, arrives);
           const bool is_link =
               segment.length_cm < kJunctionCm && std::ranges::count(group, arrives ? segment.tail : segment.head) > 0;
           const double line_m = place.dot(away) > 0 ? place.length() : std::abs(away.x * place.y - away.y * place.x);

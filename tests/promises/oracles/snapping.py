@@ -24,9 +24,11 @@ LIKELY_ARM_M = 10
 AS_NEAR_M = 2
 # The recorder's points tell neither accuracy nor speed.
 JUST_PAST_M = 24
+MOUTH_M = 25
 HAIRPIN_COSINE = -0.766
 MOST_POSITIONS = 16
 LAST_OFFSET = 65535
+JOINED_FIELDS = "segment", "share", "length_m", "ways_behind"
 
 
 class Candidate(NamedTuple):
@@ -42,9 +44,11 @@ class Candidate(NamedTuple):
     score_m: float
     distance_m: float
     right_m: float
+    # The segment and length of each way from which a car may go straight on into this one.
+    ways_behind: tuple = ()
     # If it is near an end of its segment: the ways into and out of the tail's junction, and those of the head's.
     ends: tuple = ()
-    # The segment and share of each place to which a closure may take the point from here, unless it moves a pickup.
+    # The JOINED_FIELDS of each place to which a closure may take the point from here, unless it moves a pickup.
     joined: tuple = ()
     # The rest is of such a way in or out. It meets the junction itself, and not one that counts as one with it.
     is_first: bool = True
@@ -119,8 +123,8 @@ class Snap:
     def __init__(self, point, is_target, placement, whole=True, is_unplaced=False, moved_m=None, keeps_left=False):
         self.point, self.is_target, self.placement, self.whole = point, is_target, placement, whole
         self.positions, self.is_unplaced, self.moved_m = placement.get("positions", []), is_unplaced, moved_m
-        # Whether it is a route's start, whose first leg ends where it begins.
-        self.starts_at_its_stop = False
+        # The first waypoint, if this is a route's start. Its position is the end of the first leg.
+        self.stop = None
         self._radius_m, self._kerb_side = point.get("radiusM", DEFAULT_RADIUS_M), -1 if keeps_left else 1
 
     def questions(self):
@@ -249,23 +253,39 @@ class Snap:
     def allowed(self):
         return [each for winner in self.winners for some in self.outcomes(winner) for each in some]
 
-    def is_on_its_road(self, position):
-        """Whether the position is one of the point's own, or faces back from one, or is at a junction close by."""
+    def allowed_by_closures(self):
+        """The point's own places, those that face back from them, and those at a junction close by."""
         places = self.allowed() + [Candidate(*row) for each in self.winners for rows in each.ends for row in rows]
         places += self.winners  # The kerb may have ruled out their direction, into which a driver can still turn.
-        joined = [(each, *pair) for each in self.winners for pair in each.joined]
-        places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
-        return any(each.is_at(position) for each in places)
+        return places + [each._replace(**dict(zip(JOINED_FIELDS, row))) for each in self.winners for row in each.joined]
 
-    def is_just_past(self, position):
-        """Whether a car that drives on from the position is soon at the point, over one junction at most."""
-        segment, share = position.get("segment", 0), position.get("offset", 0) / LAST_OFFSET
-        behind = [each for each in self.candidates if each.segment == segment][:1]
-        for own, stop in product(self.allowed(), behind):
-            whole_m = 0 if own.segment == segment else stop.length_m
-            if 0 <= whole_m - share * stop.length_m + own.share * own.length_m <= JUST_PAST_M + ALONG_M:
+    def is_on_its_road(self, position):
+        return any(each.is_at(position) for each in self.allowed_by_closures())
+
+    def starts_at_its_stop(self):
+        """A route that starts there may still make the stop on a later pass, where that spares it a turn."""
+        if not self.stop:
+            return False
+        return self.stop.positions == self.positions or any(x.is_at(self.positions[0]) for x in self.stop.allowed())
+
+    def is_just_past_its_start(self, places):
+        """Whether a car that drives on from the start is soon at one of the places, over one junction at most."""
+        segment, share = self.positions[0].get("segment", 0), self.positions[0].get("offset", 0) / LAST_OFFSET
+        for own in places:
+            driven_m = [(own.share - share) * own.length_m] if own.segment == segment else []
+            driven_m += [(1 - share) * m + own.share * own.length_m for way, m in own.ways_behind if way == segment]
+            if any(0 <= m <= JUST_PAST_M + own.doubt_along_m for m in driven_m):
                 return True
         return False
+
+    def is_met_at_mouth(self):
+        """Whether this pickup, just inside a one-way street, was moved no further than to the junction behind."""
+        return self.positions[0].get("offset", 0) in (0, LAST_OFFSET) and all(
+            not own.joined
+            and own.share * own.length_m <= MOUTH_M + ALONG_M
+            and self.moved_m <= own.distance_m + MOUTH_M
+            for own in self.winners
+        )
 
     def has_all_its_positions(self):
         for winner in self.winners:
@@ -278,11 +298,14 @@ class Snap:
     def faults(self, shut_in=frozenset(), cut_off=frozenset()):
         """What is wrong with the placement, if closures have shut in and cut off these segments."""
         allowed, barred, stated_m = self.allowed(), shut_in | cut_off, self.placement.get("distanceM", 0)
+        is_clear = barred.isdisjoint(each.segment for each in allowed)
         if self.is_at_the_edge_of_its_radius() or self.island == "maybe_on_island":
             holds = {}
-        elif self.starts_at_its_stop and self.is_just_past(self.positions[0]):
+        elif self.starts_at_its_stop() and self.is_just_past_its_start(
+            allowed if is_clear else self.allowed_by_closures()
+        ):
             holds = {}
-        elif barred.isdisjoint(each.segment for each in allowed):
+        elif is_clear:
             holds = {"wrong road": all(any(each.is_at(at) for each in allowed) for at in self.positions)}
             if self.whole:
                 holds["missing position"] = self.has_all_its_positions()
@@ -294,7 +317,7 @@ class Snap:
             holds = {"off its closed road": all(map(self.is_on_its_road, self.positions))}
         else:
             passed = [segment for segment, m in self.nearer if m < self.moved_m - JUNCTION_M - 2 * DOUBT_M]
-            holds = {"moved past an open road": barred.issuperset(passed)}
+            holds = {"moved past an open road": barred.issuperset(passed) or self.is_met_at_mouth()}
             first, *later = self.positions
             new = [at.get("segment", 0) for at in (first, *(at for at in later if not self.is_on_its_road(at)))]
             holds["moved to a closed road"] = cut_off.isdisjoint(new)
@@ -309,7 +332,9 @@ def points_of(request, reply):
     if points := request.get("points"):
         start, end = ({"positions": [at]} for at in (reply["legs"][0]["start"], reply["legs"][-1]["end"]))
         driver = Snap(points[0], False, start, False)
-        driver.starts_at_its_stop = len(points) > 2 and reply["legs"][0]["start"] == reply["legs"][0]["end"]
+        if len(points) > 2:
+            stop = next((x for x in reply.get("moved", []) if x.get("index") == 1), points[1])
+            driver.stop = Snap(stop, True, {"positions": [reply["legs"][0]["end"]]}, False)
         return [
             driver,
             Snap(points[-1], True, end, False, moved_m=moved.get(("point", len(points) - 1))),
@@ -339,7 +364,8 @@ def snaps_of(request, reply, segments):
 
 def score(map_file, snaps, car_segments=None):
     """Has the roads round each point scored anew, from the map file."""
-    text = "".join(snap.questions() for snap in snaps)
+    scored = snaps + [snap.stop for snap in snaps if snap.stop]
+    text = "".join(snap.questions() for snap in scored)
     command = [BUILD / "promises_snap", map_file] + [str(car_segments)] * bool(car_segments)
     lines = map(json.loads, subprocess.check_output(command, input=text, text=True).splitlines())
-    return [snap.take_scores(next(lines), next(lines)) for snap in snaps]
+    return [snap.take_scores(next(lines), next(lines)) for snap in scored][: len(snaps)]
