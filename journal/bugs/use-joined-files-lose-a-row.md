@@ -1,6 +1,6 @@
 # Joined files with no header lost a row
 
-Status: fixed where it can be seen.
+Status: fixed. Since 0.11.1, [a file that may be cut or joined is refused](../joined-speed-files.md).
 
 Found by a tester (a model) while trying to break the fix of [`use-push-misreads-rows`](use-push-misreads-rows.md).
 

@@ -12,6 +12,4 @@ Status: fixed. Found by a tester (a model) in the fix of [use-joined-files-lose-
 
 **Cost.** `65,66,30.066,68,0` is a sound row of five cells, and is taken as one again, so it left the second test. Such a joint is seen only if the second node's id is over 1,000.
 A comment with no quotes that names another road's two nodes and a speed is still refused.
-`JoinedFiles.LoseNoRowWithSmallNodeIds` and `Overrides.ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed` are expected to fail.
-
-What is expected to fail [cannot be told apart](../joined-speed-files.md).
+`Overrides.ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed` is expected to fail, as that [cannot be told apart](../joined-speed-files.md). Since 0.11.1 the joint with small ids is refused again, unless other rows have the same columns.

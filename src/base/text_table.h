@@ -42,6 +42,10 @@ class TextTable {
   bool next();
   // Whether the input ends within the row, which has fewer cells than the header and than every row before it.
   bool seems_cut_short() const { return lines_.lacks_line_end() && cells_in_row_ < fewest_cells_before_; }
+  // Whether the input ends within that column's cell, and no quote closes it.
+  bool ends_within(size_t column) const {
+    return lines_.lacks_line_end() && places_[column] + 1 == cells_in_row_ && !quoted_bytes_.contains(places_[column]);
+  }
 
   // These take an index into `columns`, and fail on any cell of a row that is malformed. An error names the file, the
   // line, the column and the value.

@@ -86,7 +86,8 @@ std::string utf8_text_of(const std::string& file) {
   while (const std::optional<std::string_view> line = lines.next()) {
     const bool is_utf8 = simdjson::validate_utf8(*line);
     for (const char byte : *line) text += is_utf8 || isascii(byte) != 0 ? byte : byte == kNoBreakSpace ? ' ' : '?';
-    text += '\n';
+    // The node must see that a file may have been cut short.
+    if (!lines.lacks_line_end()) text += '\n';
   }
   return text;
 }

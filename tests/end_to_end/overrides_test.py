@@ -86,6 +86,12 @@ class OverridesTest(ClusterTest):
         self.assertGreater(slowed["durationMs"], self.usual["durationMs"])
         self.override("remove", "emptied")
 
+    def test_a_speed_file_that_may_be_cut_short_is_refused(self):
+        feed = self.folder / "cut.csv"
+        feed.write_text("1001,1002,30\n1002,1003,3")
+        refused = run("override", "load", "cut", feed, "--for", "1h", "--url", self.url)
+        self.assertIn("line 2: the file ends within this row", refused.stderr)
+
     def test_an_answer_under_a_speed_file_is_explained_from_the_archive(self):
         succeed("snapshot", "export", "newest", "--url", self.url, "--map", self.map, "--out", self.folder / "export")
         with open(self.folder / "export/segments.csv") as rows:

@@ -60,7 +60,7 @@ TEST(OverrideOnNextMap, AClosedPartClosesTheStretchThatItIsJoinedInto) {
 
 TEST(OverrideOnNextMap, ASetSpeedCountsOnlyForItsPartOfAJoinedStretch) {
   const DrawnOsm after = town().way("ABC");
-  const Outcome outcome = carry(town().way("ABC").way("BF"), R"("speedFile":"65,66,5")", after);
+  const Outcome outcome = carry(town().way("ABC").way("BF"), R"("speedFile":"65,66,5\n")", after);
   const double expected = 2 / (1.0 / 5 + 1 / after.import().kmh("AC"));
   EXPECT_THAT(outcome.kmh, ElementsAre(Pair("ABC", map::Speed::from_kmh(expected).kmh())));
 }

@@ -211,7 +211,7 @@ TEST(SpeedFile, NoRowIsLostAfterOneThatHasAllItsFilesColumns) {
         for (const char* speed : {"0", "30", "30.5", "NaN"}) {
           const std::string first = fmt::format("{}5001,5002,{}{}", header, speed, rest);
           for (const std::string& second : {"5002,5003,0" + rest, "5003,5002,5.5" + rest}) {
-            EXPECT_TRUE(read_speed_file(map, fmt::format("{}\n{}", first, second))) << first;
+            EXPECT_TRUE(read_speed_file(map, fmt::format("{}\n{}\n", first, second))) << first;
             EXPECT_FALSE(read_speed_file(map, first + second)) << first << second;
           }
         }
@@ -229,18 +229,49 @@ TEST(SpeedFile, ARowThatRunsOnIsNotLostUnderAHeader) {
        {"from,to,kmh,rate,source,day\n5001,5002,30,8", "from,to,kmh,source,day,lane\n5001,5002,30,loop 7",
         "from,to,kmh,source,day,lane\n5001,5002,30,loop", "from,to,kmh,source,day,lane\n5001,5002,30,Maré",
         "from,to,kmh,source,day\n5001,5002,30.5"}) {
-    EXPECT_TRUE(is_taken(first)) << first;
+    EXPECT_TRUE(is_taken(first + "\n")) << first;
     for (const char* second : {"5002,5003,0", "5003,5002,5", "5001,5002,5"})
       EXPECT_FALSE(is_taken(first + second)) << first << second;
   }
-  for (const std::string rest : {"node/5001,5002,0", "5002,5003,0"})
-    EXPECT_TRUE(is_taken("from,to,kmh,a,b,c\n5001,5002,0," + rest)) << rest;
+  for (const std::string rest : {"node/5001,5002,0", "5002,5003,0"}) {
+    const auto after = [&](const char* row) { return fmt::format("from,to,kmh,a,b,c\n{}5001,5002,0,{}", row, rest); };
+    EXPECT_TRUE(is_taken(after("5002,5003,9,5003,5004,9\n"))) << rest;
+    for (const char* row : {"", "5002,5003,9,12,50,1\n"}) EXPECT_FALSE(is_taken(after(row))) << row << rest;
+  }
 }
 
 TEST_F(Overrides, AFileThatIsCutWithinItsLastCellSetsNoWrongSpeed) {
   const std::string cut = "66,68,20\n65,66,3";
   ASSERT_THAT(kmh(speed_file(cut + "0\n")), UnorderedElementsAre(Pair("AB", 30), Pair("BD", 20)));
-  test::expect_known_bug("use-joined-files-lose-a-row", is_refused(cut) || !kmh(speed_file(cut)).contains("AB"));
+  EXPECT_THAT(refusal(speed_file(cut)), HasSubstr("line 2: the file ends within this row"));
+}
+
+// Each text is a header, a row for B to D, and a row for A to B whose speed is still to be filled in.
+TEST_F(Overrides, AFileThatIsCutAnywhereInItsLastRowIsRefusedOrHasThatRow) {
+  const std::vector<std::pair<std::string, std::string>> layouts{{"66,68,20.5\n", "65,66,{}"},
+                                                                 {"66,68,20.5,8,rain\r\n", "65,66,{},8,snow"},
+                                                                 {"from;to;kmh\n66;68;20,5\n", "65;66;{}"},
+                                                                 {"kmh,from,to\n20.5,66,68\n", "{},65,66"},
+                                                                 {"66,68,2.05e+01\n", "65,66,{}e+00"},
+                                                                 {"\"66\",\"68\",\"20.5\"\n", R"("65","66","{}")"}};
+  for (const auto& [start, layout] : layouts) {
+    for (const char* speed : {"0", "0.5", "5", "7.5", "12", "30", "30.5", "105", "190"}) {
+      const std::string row = fmt::format(fmt::runtime(layout), speed);
+      const auto whole = kmh(speed_file(start + row + "\n"));
+      ASSERT_EQ(whole.size(), 2);
+      for (size_t size = 1; size <= row.size(); ++size) {
+        const std::string cut = start + row.substr(0, size);
+        EXPECT_TRUE(is_refused(cut) || kmh(speed_file(cut)) == whole) << cut;
+      }
+    }
+  }
+}
+
+TEST_F(Overrides, AFileNeedsNoLastLineEndIfItsLastRowIsSurelyWhole) {
+  for (const std::string file :
+       {"65,66,20", "65,66,0", "66,68,5\n65,66,120", "66,68,5\n65,66,7.5", R"(65,66,"5")", "65,66,5,8", "65,66,5,,rain",
+        "66,68,5\n65,66,NaN", "kmh,from,to\n5,65,66", "65,66,5\n "})
+    EXPECT_EQ(kmh(speed_file(file)), kmh(speed_file(file + "\n"))) << file;
 }
 
 class JoinedFiles : public Overrides {
@@ -254,12 +285,16 @@ class JoinedFiles : public Overrides {
 };
 
 TEST_F(JoinedFiles, LoseNoRowAfterAShortOneThatEndsInAnEmptyCell) {
-  test::expect_known_bug("joined-files-lose-row-again",
-                         lose_no_closure_after("from,to,kmh,rate,source,day\n65,66,30,"));
+  for (const std::string before : {"", "65,66,20,8,loop,Monday\n"}) {
+    const std::string first = "from,to,kmh,rate,source,day\n" + before + "65,66,30,";
+    EXPECT_TRUE(lose_no_closure_after(first)) << first;
+  }
+  EXPECT_THAT(refusal(speed_file("from,to,kmh,comment\n65,66,20,\n65,66,30,66;68;0\n")), HasSubstr("line end missing"));
 }
 
 TEST_F(JoinedFiles, LoseNoRowWithSmallNodeIds) {
-  test::expect_known_bug("week-sound-speed-file-refused", lose_no_closure_after("65,66,30.0"));
+  EXPECT_TRUE(lose_no_closure_after("65,66,30.0"));
+  EXPECT_TRUE(is_refused("65,66,20.0\n65,66,30.066,68,0.0\n65,66,30.066,68,0.0\n"));
 }
 
 TEST_F(Overrides, ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed) {
@@ -269,8 +304,8 @@ TEST_F(Overrides, ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed) {
 
 TEST_F(Overrides, ASoundRowIsNotTakenForTwo) {
   for (const char* file :
-       {"from,to,kmh,samples,free_flow,confidence\n65,66,66,166,68,1",
-        "from,to,kmh,next from,next to,next kmh\n65,66,66,66,68,0", "kmh,from,to,rate\n66,65,66,8.3",
+       {"from,to,kmh,samples,free_flow,confidence\n65,66,50,12,70,1\n65,66,66,166,68,1",
+        "from,to,kmh,next from,next to,next kmh\n65,66,50,66,65,9\n65,66,66,66,68,0", "kmh,from,to,rate\n66,65,66,8.3",
         "speed,from,to,measured\n66,65,66,2027-01-09", "65,66,66,68,2027-01-09", "65,66,66,68,17",
         "65,66,66,8,by 66,68,9 January", "65,66,66,8,65;66;41", "65,66,66,8,\"as 66;68;0\"", "65;66;66;8,66;68,5"})
     EXPECT_THAT(kmh(speed_file(file)), UnorderedElementsAre(Pair("AB", 66))) << file;
@@ -331,7 +366,7 @@ TEST(SpeedFile, ARowForOnePieceOfABentRoadAddsThatPiecesTimeToEveryCopy) {
     v1::SetOverrideRequest request;
     request.set_name("works");
     request.set_duration_s(1);
-    request.set_speed_file(fmt::format("{},{},10", nodes[0], nodes[1]));
+    request.set_speed_file(fmt::format("{},{},10\n", nodes[0], nodes[1]));
 
     const auto speeds = snapshot::decode_override(plan_override(map, request, 0).value().change.speeds()).value();
 

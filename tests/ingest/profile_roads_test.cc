@@ -74,7 +74,7 @@ TEST(ProfileRoads, OnlyTheZerosOfASpeedFileConcernBicycles) {
     return ways_in(map, plan_override(map, request, 0));
   };
   EXPECT_THAT(ways_under("1,2,0"), ElementsAre("bicycle 1", "car 1"));
-  EXPECT_THAT(ways_under("1,2,9"), ElementsAre("car 1"));
+  EXPECT_THAT(ways_under("1,2,9\n"), ElementsAre("car 1"));
 }
 
 // Way 1 is a street from node 1 by node 1000000001 to node 2. Way 2 leads straight there, and is not for cars.
@@ -101,7 +101,7 @@ std::vector<std::string> speeds_beside_shortcut(Profile other, const std::string
 }
 
 TEST(ProfileRoads, ASpeedForAStreetLeavesTheTaxisRoadThatJoinsTheSameNodes) {
-  EXPECT_THAT(speeds_beside_shortcut(kTaxi, "1,2,5"), ElementsAre("way 1 at 5"));
+  EXPECT_THAT(speeds_beside_shortcut(kTaxi, "1,2,5\n"), ElementsAre("way 1 at 5"));
   const map::Map map = bend_with_shortcut_for(kTaxi);
   v1::SetOverrideRequest slow;
   value_or_fail(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -18,6 +19,8 @@ constexpr int64_t kMostRate = 1000;
 // A comment may start with a number or two. More are a series of speeds, as for each five minutes of a week.
 constexpr size_t kMostNumbersInComment = 2;
 constexpr size_t kMostDigitsInNode = 19;
+// With one more digit, a higher speed would pass the highest that a road can have.
+constexpr double kMostKmhThatMayLackDigit = 19;
 
 struct Row {
   int64_t from = 0;
@@ -26,10 +29,18 @@ struct Row {
   size_t line = 0;
 };
 
+// What a line would also hold, had files been joined with no line end.
+struct SupposedRow : Row {
+  // Further columns may hold another road's nodes, or small numbers. If these cells may be such columns, this tells
+  // where in the line they are, and whether they are too large for anything but nodes.
+  std::optional<std::pair<size_t, bool>> columns;
+};
+
 struct Rows {
   std::vector<Row> plain;
-  // What lines would also hold, had files been joined with no line end.
-  std::vector<Row> supposed;
+  std::vector<SupposedRow> supposed;
+  // The file ends within a node of its last row.
+  bool ends_in_node = false;
 };
 
 // Where rows overlap, the lowest rank counts: the row with the fewest steps between its nodes, and then by those nodes.
@@ -61,8 +72,11 @@ std::optional<double> speed_in(std::string cell) {
 
 // A row that runs on from a cell has its first node in that cell's last digits, and then its second node and its speed.
 // Only the map can tell that from a rate or a comment.
-void add_rows_within(std::span<const std::string_view> cells, const Row& own, bool has_header, std::vector<Row>& rows) {
-  for (; cells.size() >= 3; cells = cells.subspan(1)) {
+//
+// The first `columns` cells are known to be columns of the file.
+void add_rows_within(std::span<const std::string_view> cells, const Row& own, size_t columns,
+                     std::vector<SupposedRow>& rows) {
+  for (size_t place = 0; cells.size() >= 3; cells = cells.subspan(1), ++place) {
     const std::optional<int64_t> to = node_in(unquoted(cells[1]));
     const std::optional<double> kmh = speed_in(std::string{unquoted(cells[2])});
     if (!to || !kmh) continue;
@@ -72,12 +86,49 @@ void add_rows_within(std::span<const std::string_view> cells, const Row& own, bo
       const std::optional<int64_t> from = node_in(joint.substr(before.size()));
       const unsigned char last = before.empty() ? ' ' : before.back();
       const bool runs_on = std::isspace(last) == 0 && std::ispunct(last) == 0;
-      // Columns may hold another road's nodes or small numbers, and a comment may quote the row's source.
-      const bool is_a_column = has_header && (!runs_on || std::min(from, to) <= kMostRate);
-      const bool is_a_quote = from == own.from && to == own.to && kmh != 0 && !runs_on;
-      if (from && !is_a_column && !is_a_quote) rows.push_back({*from, *to, kmh, own.line});
+      // A comment may quote the row's source.
+      if (!from || (from == own.from && to == own.to && kmh != 0 && !runs_on)) continue;
+      SupposedRow& row = rows.emplace_back(Row{*from, *to, kmh, own.line});
+      if (place < columns && (!runs_on || std::min(from, to) <= kMostRate))
+        row.columns = {cells.size(), to > kMostRate};
     }
   }
+}
+
+// A joint happens to one line, while a column runs through a table. So only other lines can show that cells are no row.
+void drop_columns(std::vector<SupposedRow>& rows) {
+  std::map<std::pair<size_t, bool>, size_t> first_lines;
+  std::set<std::pair<size_t, bool>> repeated;
+  for (const SupposedRow& row : rows) {
+    if (row.columns && first_lines.try_emplace(*row.columns, row.line).first->second != row.line)
+      repeated.insert(*row.columns);
+  }
+  std::erase_if(rows, [&](const SupposedRow& row) { return row.columns && repeated.contains(*row.columns); });
+}
+
+// How a file has written its speeds so far.
+struct Notation {
+  void note(std::string_view speed) {
+    has_decimals |= speed.find_first_of(".,") != std::string_view::npos;
+    has_exponents |= speed.find_first_of("eE") != std::string_view::npos;
+  }
+
+  // Whether this may be the start of another speed that the file could have. It must have been noted.
+  bool may_go_on(std::string_view speed, double kmh) const {
+    const size_t mark = speed.find_first_of(".,");
+    if (has_exponents || mark == speed.size() - 1) return true;
+    return mark == std::string_view::npos && (has_decimals || (kmh > 0 && kmh <= kMostKmhThatMayLackDigit));
+  }
+
+  bool has_decimals = false;
+  bool has_exponents = false;
+};
+
+tl::unexpected<Error> cut_short(size_t line) {
+  return error(Code::kInvalidArgument,
+               "the speed file line {}: the file ends within this row, and may have been cut short; if it is whole, "
+               "add a line end",
+               line);
 }
 
 Result<Rows> read_rows(std::string text) try {
@@ -89,7 +140,10 @@ Result<Rows> read_rows(std::string text) try {
                    {{"rate"}, false},
                    {.names = {"comment"}, .required = false, .is_free_text = true}}};
   std::vector<Row> rows;
-  std::vector<Row> supposed;
+  std::vector<SupposedRow> supposed;
+  std::set<size_t> widths;
+  Notation notation;
+  bool ends_in_node = false;
   while (table.next()) {
     if (table.numbers_from(kComment) > kMostNumbersInComment) {
       return table.fault(
@@ -105,13 +159,22 @@ Result<Rows> read_rows(std::string text) try {
     if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
       return table.fault(kRate, "looks like another row's node; is a line end missing?");
     }
-    const bool has_header = table.names(kFrom);
-    for (std::vector<std::string_view>& cells : table.readings_of_rest()) {
-      if (has_header && has_decimals) cells.insert(cells.begin(), *table.text(kKmh));
-      add_rows_within(cells, rows.back(), has_header, supposed);
+    std::vector<std::vector<std::string_view>> readings = table.readings_of_rest();
+    widths.insert(readings.empty() ? 0 : readings.front().size());
+    for (std::vector<std::string_view>& cells : readings) {
+      const bool is_by_own_separator = &cells == &readings.front();
+      if (has_decimals && is_by_own_separator) cells.insert(cells.begin(), *table.text(kKmh));
+      const size_t columns = !is_by_own_separator ? 0 : table.names(kFrom) ? cells.size() : has_decimals ? 1 : 0;
+      add_rows_within(cells, rows.back(), columns, supposed);
     }
+    const std::optional<double> kmh = rows.back().kmh;
+    if (kmh) notation.note(*table.text(kKmh));
+    if (table.seems_cut_short() || (kmh && table.ends_within(kKmh) && notation.may_go_on(*table.text(kKmh), *kmh)))
+      return cut_short(table.line_number());
+    ends_in_node = table.ends_within(kFrom) || table.ends_within(kTo);
   }
-  return Rows{std::move(rows), std::move(supposed)};
+  if (widths.size() == 1) drop_columns(supposed);
+  return Rows{std::move(rows), std::move(supposed), ends_in_node};
 } catch (const Failure& failure) {
   return error(Code::kInvalidArgument, "{}", failure.what());
 }
@@ -217,6 +280,8 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
                  "the speed file line {}: a row from node {} to {} starts within this one; is a line end missing?",
                  row.line, row.from, row.to);
   }
+  if (rows->ends_in_node && !widest.between(rows->plain.back().from, rows->plain.back().to))
+    return cut_short(rows->plain.back().line);
 
   const std::set<std::pair<int64_t, int64_t>> closed = lasting_closures(rows->plain, finder);
   const FinestRows finest = finest_rows(map, rows->plain, finder);
