@@ -1,6 +1,6 @@
 # A minority of leapt clocks still ends every closure
 
-Status: fixed for a minority, and open if most boot clocks leap alike. Found by a tester (a model), in a fix that was not yet released.
+Status: fixed. Found by a tester (a model), in a fix that was not yet released.
 
 **Seen.** Two boot clocks of five leapt two hours while the other ingest nodes restarted. A closure of an hour was gone for good. So it was if one node of three leapt in both its clocks. 0.11.0 kept the closure in most of these stories.
 
@@ -12,5 +12,12 @@ Status: fixed for a minority, and open if most boot clocks leap alike. Found by 
 
 **Cost.** A node that was only paused while all its peers restarted now counts that time as an outage, by the calendar.
 
-**What stays.** If most boot clocks leap alike, overrides lose that much, which 0.11.0's did not. The nodes read the same clocks as after a pause of all in which the calendar was put back, where that time did pass. `BootClocks.OfAllNodesMayLeapAlike` is expected to fail.
-Keeping an override aside for such time, as for downtime, has not been tried.
+**A second fix, for a majority.** If most boot clocks leapt alike, they bore each other out, and overrides lost that much. A node now keeps its run after a gap only if its own calendar has come as far, or a sure peer corrects it. So the nodes begin a new run by the calendar.
+If the calendars leap too, that looks like a pause of all. So overrides now count any minute with no manifest as downtime, which keeps them aside, and gives the time back when the calendars are put right.
+Giving the run up after every pause of all nodes would have been one rule for both, but would cost quiet places their ages after each such pause.
+
+**Its tests.** `BootClocks.OfAnyNumberOfNodesMayLeapAlike`, which was an expected failure, and `Lifetimes.NoLeapOfTheBootClocksShortensAClosure`.
+
+**Its cost.** A pause of all ingest nodes in which their calendars step back now counts as an outage. If the calendars are put back after a minute or more with no snapshot, an override ends later by at most that gap.
+
+**What stays.** A leap of most boot clocks by up to 3 s looks like a late tick. One of both clocks by under a minute looks like a long round, and the calendars' return like any step back. Overrides lose that much.

@@ -102,11 +102,11 @@ bool Timekeeper::settle(Instant now, bool has_asked_all) {
   std::vector<Offset> offsets = peers_offsets(run.resumed, now, true);
   if (unsure_since_) {
     std::vector<Offset> all = peers_offsets(run.resumed, now, false);
-    const bool is_alone = all.empty();
     all.push_back({own, own});
     const size_t agreeing = std::ranges::count_if(
         all, [own](Offset other) { return own >= other.least - kAgreeWithin && own <= other.most + kAgreeWithin; });
-    if (2 * agreeing <= voters_ || (is_alone && has_outrun_calendar_)) {
+    // Boot clocks that have leapt alike agree too.
+    if (2 * agreeing <= voters_ || has_outrun_calendar_) {
       if (!has_asked_all) return false;
       if (offsets.empty()) {
         runs_.clear();

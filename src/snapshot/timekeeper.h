@@ -17,9 +17,8 @@ namespace kestrel::snapshot {
 // The invariant is that no minority of the boot clocks moves a run's time or makes it fall,
 // and that a new run begins after every stamp in the newest manifest. Each node follows the median of the nodes'
 // times. A node cannot tell a pause from a leap of its boot clock, so after either it is *unsure*: it gives no stamp,
-// and nobody follows it, until it has heard its peers again. It keeps the run only if a majority agrees with it or a
-// sure peer corrects it. Otherwise it gives the run up, as if it had restarted. The only ingest node has its calendar
-// for a witness.
+// and nobody follows it, until it has heard its peers again. It keeps the run only if a sure peer corrects it, or if
+// both a majority and its own calendar agree with it. Otherwise it gives the run up, as if it had restarted.
 // Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
 //
 // Below feature level 3 all is stored by the calendar. The cluster's time then follows that forward, but never back.

@@ -160,6 +160,26 @@ TEST_P(Lifetimes, NoStepOfTheClocksShortensAClosure) {
   EXPECT_GT(looks_, 1000);
 }
 
+// A machine whose clock source is bad leaps in both its clocks, and only its calendar is put right.
+TEST_P(Lifetimes, NoLeapOfTheBootClocksShortensAClosure) {
+  cluster_.drivers.sending = false;
+  world_.run_for(15s);
+  for (int event = 0; event < 4 && !HasFailure(); ++event) {
+    set_one();
+    world_.run_for(world_.between(0s, 8s));
+    const bool calendars_leap = below(2) == 0;
+    const Duration leap = std::array<Duration, 3>{calendars_leap ? 70s : 30s, 240s, 2h}[below(3)];
+    const auto leaping = std::span{cluster_.ingest}.subspan(below(3));
+    for (simulation::Machine* node : leaping) node->leap_boot_clock(leap);
+    for (simulation::Machine* node : leaping) node->step_calendar(calendars_leap ? leap : 0s);
+    world_.run_for(world_.between(0s, 20s));
+    for (simulation::Machine* node : leaping) node->step_calendar(calendars_leap ? -leap : 0s);
+    watch(3s);
+  }
+  watch(200s);
+  EXPECT_GT(looks_, 500);
+}
+
 // The clocks may be wrong both when the backup is taken and when it is restored.
 TEST_P(Lifetimes, NoWrongClockKeepsAClosureOutOfABackupOrARestore) {
   world_.run_for(15s);

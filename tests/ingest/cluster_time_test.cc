@@ -5,7 +5,6 @@
 #include "simulation/world/world.h"
 #include "snapshot/calendar.h"
 #include "snapshot/format.h"
-#include "support/known_bug.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -130,12 +129,13 @@ TEST_P(BootClocks, OfTheOnlyNodeMayLeap) {
   EXPECT_TRUE(lead_ms(*nodes_.front()));
 }
 
-TEST_P(BootClocks, OfAllNodesMayLeapAlike) {
-  for (Machine* node : nodes_) node->leap_boot_clock(2h);
-  world_.run_for(5s);
-  const std::optional<int64_t> lead = lead_ms(*nodes_.front());
-  ASSERT_TRUE(lead);
-  test::expect_known_bug("leapt-clocks-still-end-closures", *lead - first_lead_ms_ < 1000);
+TEST_P(BootClocks, OfAnyNumberOfNodesMayLeapAlike) {
+  for (size_t leaping = nodes_.size(); leaping > 0; --leaping) {
+    const Duration leap = std::array<Duration, 4>{4s, 40s, 2h, 168h}[below(4)];
+    for (Machine* node : std::span{nodes_}.first(leaping)) node->leap_boot_clock(leap);
+    watch(8s, 600ms);
+    for (const Machine* node : nodes_) EXPECT_TRUE(lead_ms(*node)) << node->url();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, BootClocks, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());

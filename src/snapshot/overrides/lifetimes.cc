@@ -12,6 +12,8 @@ constexpr int64_t kLeastMoveMs = to_ms(1s);
 // for this much longer.
 constexpr int64_t kSpareMs = to_ms(24h);
 constexpr int kMostSpared = 100;
+// A longer time between two manifests may be a leap of all clocks, so it counts as downtime.
+constexpr int64_t kLongestRoundMs = to_ms(1min);
 
 bool is_dated(const pb::Override& entry) { return entry.about().start_unix_ms() != 0; }
 
@@ -100,7 +102,8 @@ void time_overrides(pb::Manifest& manifest, const pb::Timeline& before, Calendar
   pb::OverrideTable& table = *manifest.mutable_overrides();
   if (level_of(manifest) < kClusterTimeLevel) return expire_overrides(table, calendar.earliest_ms);
   const Moment now{stamp, to_ms(stamp) + manifest.timeline().lead_ms()};
-  const int64_t resumed_ms = manifest.timeline().resumed_stamp_ms();
+  int64_t resumed_ms = manifest.timeline().resumed_stamp_ms();
+  if (to_ms(stamp) - std::max(resumed_ms, before.noted_stamp_ms()) > kLongestRoundMs) resumed_ms = to_ms(stamp);
   for (pb::Override& lapsed : std::exchange(*table.mutable_lapsed(), {})) {
     bring_up_to_date(before, resumed_ms, now, lapsed);
     if (has_ended(lapsed, calendar.latest_ms, now)) {
