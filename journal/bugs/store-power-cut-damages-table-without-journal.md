@@ -1,6 +1,6 @@
 # On ext4 without a journal, power cuts damage the table
 
-Status: since 0.11.1 `init` refuses such a disk, and one in memory, unless it is told to go on (`UnsafeDisk` in `anchor_test.py`). `members set` and `kestrel up` do not. Where one is used all the same, the damage was made rarer. 0.9.0 deleted the fixes below. They are back for disks that lack a journal, and apply to the log's segments too. No power cuts have been made since. Found by a tester (a model) while cutting the power of all three ingest nodes under load. It is in 0.6.0 too.
+Status: since 0.11.1 `init` and `members set` refuse such a disk, and one in memory, unless they are told to go on (`UnsafeDisk` in `anchor_test.py`). `members set` looks only at nodes that are not yet voters, so that it can still move a store off such disks. `kestrel up` takes any. Where one is used all the same, the damage was made rarer. 0.9.0 deleted the fixes below. They are back for disks that lack a journal, and apply to the log's segments too. No power cuts have been made since. Found by a tester (a model) while cutting the power of all three ingest nodes under load. It is in 0.6.0 too.
 
 **Seen.** After `e2fsck`, tables were set aside or had lost synced writes, at 4 starts in 75 cuts. Where that hit two nodes at once, the store
 waited for `members salvage`. With a journal there was none in 74 cuts. No blob was damaged. The end of the newest log could also go unnoticed,

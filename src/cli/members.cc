@@ -174,7 +174,8 @@ void check_not_overtaken(Caller& caller, const std::vector<std::string>& wanted)
 
 int set(const Options& options) {
   Caller caller{options};
-  caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
+  caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s),
+                                   options.accepts_unsafe_disks));
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
   const auto hand_over = value_or_fail(
       await_hand_over(caller.thread, options.ingest, deadline, [&] { check_not_overtaken(caller, options.ingest); }));
@@ -220,6 +221,14 @@ int salvage(const Options& options) {
   return kExitOk;
 }
 
+void add_unsafe_disk(CLI::App& app, Options& options) {
+  // Lets a cluster run on a throwaway machine. It is off, as a power cut can then lose confirmed data. Give it for
+  // trials and tests. See journal/bugs/store-power-cut-damages-table-without-journal.md.
+  app.add_flag("--accept-unsafe-disk", options.accepts_unsafe_disks,
+               "Go on though a node's data is in memory, or on a file system with no journal")
+      ->envname("KESTREL_ACCEPT_UNSAFE_DISK");
+}
+
 void add_init_options(CLI::App& app, Options& options) {
   add_common(app, options);
   add_ingest(app, options, 60);
@@ -229,11 +238,7 @@ void add_init_options(CLI::App& app, Options& options) {
   // when there is none. See journal/one-list-of-what-is-confirmed.md.
   app.add_flag("--accept-data-loss", options.accepts_loss, "Restore a backup though a part of it is missing")
       ->needs(from);
-  // Lets a cluster begin on a throwaway machine. It is off, as a power cut can then lose confirmed data. Give it for
-  // trials and tests. See journal/bugs/store-power-cut-damages-table-without-journal.md.
-  app.add_flag("--accept-unsafe-disk", options.accepts_unsafe_disks,
-               "Go on though a node's data is in memory, or on a file system with no journal")
-      ->envname("KESTREL_ACCEPT_UNSAFE_DISK");
+  add_unsafe_disk(app, options);
 }
 
 void add_list_options(CLI::App& app, Options& options) {
@@ -244,6 +249,7 @@ void add_list_options(CLI::App& app, Options& options) {
 void add_set_options(CLI::App& app, Options& options) {
   add_list_options(app, options);
   add_ingest(app, options, 300);
+  add_unsafe_disk(app, options);
 }
 
 void add_salvage_options(CLI::App& app, Options& options) {

@@ -55,6 +55,18 @@ Result<> check_disks_are_safe(const Hellos& hellos) {
   return {};
 }
 
+// A voter is past refusing, and must not stand in the way of a change that mends the store.
+net::Task<Result<>> check_new_disks_are_safe(net::Scope& scope, std::vector<std::string> wanted,
+                                             const Membership& present) {
+  for (const Member& voter : present.all_voters()) std::erase(wanted, voter.url);
+  const Hellos hellos = co_await say_hello(scope, wanted);
+  for (size_t index = 0; index < hellos.size(); ++index) {
+    if (!hellos[index])
+      co_return error(Code::kUnavailable, "{} is not up: {}", wanted[index], hellos[index].error().message);
+  }
+  co_return check_disks_are_safe(hellos);
+}
+
 bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }
 
 // Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
@@ -148,8 +160,9 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
 }
 
 net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
-                                   Duration timeout) {
-  if (const Result<Members> valid = parse_members(members); !valid) co_return error_of(valid);
+                                   Duration timeout, bool accepts_unsafe_disks) {
+  const Result<Members> wanted = parse_members(members);
+  if (!wanted) co_return error_of(wanted);
   if (urls.empty()) co_return error(Code::kInvalidArgument, "name an ingest node to ask");
   pb::Members request;
   request.mutable_urls()->Add(members.begin(), members.end());
@@ -177,8 +190,12 @@ net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> u
     if (leader != hellos.end()) {
       leader_url = urls[leader - hellos.begin()];
       request.set_seen_ballot(Membership::version_of((*leader)->roster().membership()).ballot);
-      const Result<pb::Nothing> changed =
-          co_await scope.call(leader_url, wire::kChangeMembers, request, kChangeTimeout);
+      const Membership present = Membership::from((*leader)->roster().membership());
+      Result<> safe;
+      if (!accepts_unsafe_disks)
+        safe = co_await check_new_disks_are_safe(scope, as_safe_as(named.front(), urls_of(*wanted)), present);
+      Result<pb::Nothing> changed = safe.map([] { return pb::Nothing{}; });
+      if (changed) changed = co_await scope.call(leader_url, wire::kChangeMembers, request, kChangeTimeout);
       if (changed) co_return Result<>{};
       failure = changed.error();
     } else if (!hellos[0] && !is_worth_retrying(hellos[0].error())) {

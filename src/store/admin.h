@@ -19,9 +19,9 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
 
 // Makes `members` the ingest nodes, under load, through any of the present ones at `urls`. It needs a majority of the
 // old and of the new, and every added node. If it is interrupted, run it again. The timeout starts again
-// for as long as they have fewer blobs left to copy.
+// for as long as they have fewer blobs left to copy. It refuses the same disks as init().
 net::Task<Result<>> change_members(net::Scope& scope, std::vector<std::string> urls, std::vector<std::string> members,
-                                   Duration timeout);
+                                   Duration timeout, bool accepts_unsafe_disks = true);
 
 struct MemberState {
   std::string url;

@@ -200,6 +200,20 @@ class UnsafeDisk(Nodes):
             self.assertIn("Made a new cluster", run(*init, "--accept-unsafe-disk").stdout)
             self.assertIn("nothing was changed", run(*init).stdout)
 
+    def test_members_set_adds_it_only_if_it_is_told(self):
+        (self.folder / "i1").symlink_to(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        for name in ("i0", "i1"):
+            self.start(name, ingest=("i0",))
+            self.addCleanup(self.kill, name)
+        self.assertIn("Made a new cluster", run("init", "--ingest", self.url("i0")).stdout)
+        with mock.patch.dict(os.environ):
+            del os.environ["KESTREL_ACCEPT_UNSAFE_DISK"]
+            change = ("members", "set", "--url", self.url("i0"), "--ingest", f"{self.url('i0')},{self.url('i1')}")
+            self.assertIn("a power cut can lose confirmed data", run(*change).stderr)
+            self.assertNotIn(self.url("i1"), run("members", "list", "--url", self.url("i0")).stdout)
+            self.assertIn("The ingest nodes are now", run(*change, "--accept-unsafe-disk").stdout)
+            self.assertIn("The ingest nodes are now", run(*change).stdout)
+
 
 if __name__ == "__main__":
     unittest.main()
