@@ -1,6 +1,6 @@
 # Anchors and eras
 
-[A safe default](safe-default.md) has since given every ingest node an anchor in memory, and lets none vote on its own disk's word.
+[A safe default](safe-default.md) has since given every ingest node an anchor in memory, and lets none vote on its own disk's word. An anchor on another disk is now [synced before each vote](bugs/anchor-misses-last-batches.md).
 
 ## The problem
 

@@ -1,10 +1,14 @@
-# An anchor on a disk misses the last batches before a power cut
+# An anchor on a disk missed the last batches before a power cut
 
-Status: open. It is a part of the known fault K1, found by a model from reading the code.
+Status: fixed. It was a part of the known fault K1, found by a model from reading the code.
 
-**Seen.** In the simulation. An anchor is synced five times a second. If the power fails just after a batch, and the volume is then restored to within 0.2 s before that, the anchor vouches for a disk that lacks the batch.
-It is lost if the node then forms a majority with a peer that was down. Orders wait for the anchors' sync, and a crash with no reboot loses no mark.
+**Seen.** In the simulation. An anchor was synced five times a second. If the power failed just after a batch, and the volume was then restored to within 0.2 s before that, the anchor vouched for a disk that lacked the batch.
+It was lost if the node then formed a majority with a peer that had been down.
 
-**Why it stays.** Syncing the anchor before each vote would close it, and would put [a second sync in series](../anchor-and-eras.md#the-anchor) into every push. That has not been built or measured. `--cautious-restart` closes it too.
+**Fix.** A write counts as synced only once the anchor has synced its mark too. That is so only for an anchor on another disk, as no other vouches after a power cut. Syncing both at once [would raise false alarms](../anchor-and-eras.md#the-anchor).
 
-**Test.** `AnchorStory.MissesABatchFromJustBeforeAPowerCut` is the expected failure.
+**Cost.** With such an anchor, each group of writes waits for a second sync, of one sector. A node with no `--anchor`, or one on the data's disk, pays nothing. The time was not measured on two real disks.
+
+**What stays.** A node waits 0.2 s for its anchor, and then not again until a sync has been prompt. A sound disk must not stand still for it. The volume cannot record that lapse, as a restore takes the record away.
+
+**Test.** `AnchorStory.HasABatchFromJustBeforeAPowerCut`, which was an expected failure.

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kNodeRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
-// A power cut can leave the anchor behind by this much, so a volume's snapshot from that time is not noticed.
+// A power cut can leave an anchor behind by this much, if writes do not wait for it. See Storage::after_sync().
 constexpr Duration kAnchorSyncPeriod = 200ms;
 constexpr Duration kRivalSearchPeriod = 1s;
 constexpr Duration kManifestCallPeriod = 2s;

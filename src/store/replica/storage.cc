@@ -14,6 +14,8 @@ constexpr Duration kMostSyncInterval = 16ms;
 // Beside so many bytes, the sync's own cost is small.
 constexpr uint64_t kLargeWriteBytes = uint64_t{1} << 20;
 constexpr Duration kHangsAfter = 10s;
+// A sound disk must not stand still for an anchor that takes longer.
+constexpr Duration kAnchorPatience = 200ms;
 constexpr uint64_t kMaxUnsyncedStorageBytes = uint64_t{64} << 20;
 
 Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
@@ -44,6 +46,7 @@ net::Task<Disk::Opened> Storage::open(bool afresh) {
   const net::Future<Disk::Opened> opening;
   disk_.open(afresh, deliver_to(opening));
   Disk::Opened opened = co_await opening;
+  anchor_can_vouch_ = opened.anchor && !opened.anchor->shares_volume;
 
   const Rows sequence = co_await scan_all(keys::kSequence);
   if (!sequence.empty()) sequence_ = keys::number_in(sequence[0].value, 0);
@@ -91,7 +94,10 @@ net::Future<std::monostate> Storage::synced() {
 
 net::Future<Result<>> Storage::sync_anchor() {
   net::Future<Result<>> synced;
-  disk_.sync_anchor(scope_.guard([synced](Result<> result) { synced.set(std::move(result)); }));
+  disk_.sync_anchor(scope_.guard([this, synced, began = scope_.now()](Result<> result) {
+    is_anchor_prompt_ = scope_.now() - began < kAnchorPatience;
+    synced.set(std::move(result));
+  }));
   return synced;
 }
 
@@ -138,6 +144,22 @@ void Storage::on_written(const Result<>& result) {
   if (failed_) return;
   sync_times_[syncs_++ % sync_times_.size()] = busy_for();
   sequence_ += writing_->advances_sequence;
+  if (!writing_->advances_sequence || !anchor_can_vouch_ || !is_anchor_prompt_) return finish_write();
+  // After a power cut, an anchor that lacks this write would vouch for a volume's snapshot that lacks it too.
+  const auto finish = [this, sequence = sequence_](bool is_prompt) {
+    if (failed_ || anchored_through_ >= sequence) return;
+    anchored_through_ = sequence;
+    is_anchor_prompt_ = is_prompt;
+    finish_write();
+  };
+  const net::TimerId timer = scope_.after(kAnchorPatience, [finish] { finish(false); });
+  disk_.sync_anchor(scope_.guard([this, finish, timer](const Result<>&) {
+    scope_.cancel(timer);
+    finish(true);
+  }));
+}
+
+void Storage::finish_write() {
   // A waiter may add others, which must not pass the ones before them.
   for (size_t index = 0; index < writing_->waiters.size(); ++index) {
     const Callback<void()> waiter = std::move(writing_->waiters[index]);

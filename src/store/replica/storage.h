@@ -50,7 +50,8 @@ class Storage {
   // For what vouches for nothing. It leaves the sequence alone.
   void put_hint(std::string key, std::string value);
 
-  // Runs `work` once every change so far is synced, which may be at once.
+  // Runs `work` once every change so far is synced, which may be at once. So are their marks, in an anchor on
+  // another disk that neither fails nor stalls.
   void after_sync(Callback<void()> work);
   net::Future<std::monostate> synced();
 
@@ -84,6 +85,7 @@ class Storage {
   void schedule_write();
   void write_next();
   void on_written(const Result<>& result);
+  void finish_write();
 
   // A callback for the disk that passes on only success.
   template <typename T>
@@ -100,6 +102,10 @@ class Storage {
   bool failed_ = false;
   uint64_t sequence_ = 0;
   std::optional<AnchorMark> mark_;
+  bool anchor_can_vouch_ = false;
+  bool is_anchor_prompt_ = true;
+  // The last sequence for which the wait for the anchor has ended.
+  uint64_t anchored_through_ = 0;
   std::optional<Group> writing_;
   Group next_;
   Instant last_write_;

@@ -1,7 +1,6 @@
 // A disk that is behind what its node once confirmed never votes, and a sound disk is never taken for such a one.
 #include "simulation/store/story.h"
 #include "store/admin.h"
-#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -73,20 +72,14 @@ TEST_F(AnchorStory, NorDoesOneThatWasRestoredWithTheDiskThatItShares) {
   expect_b_to_wait_for_a(receipt);
 }
 
-TEST_F(AnchorStory, MissesABatchFromJustBeforeAPowerCut) {
+TEST_F(AnchorStory, HasABatchFromJustBeforeAPowerCut) {
   machine(kC).cut_power();
   wait(2s);
   const FaultyDisk::Contents old = volume(kB);
-  const std::optional<FaultyDisk::Anchor> unsynced = anchor(kB);
-  append(kA);
+  const Receipt receipt = append(kA);
   cut_all_power();
   cluster_->replace_disk(kB, old);
-  anchor(kB) = unsynced;
-  // The checker would report the loss if the two went on, so this looks only at what B takes its disk for.
-  start({kB});
-  test::expect_known_bug("anchor-misses-last-batches", status(kB)->state != "waiting for a majority of ingest nodes");
-  start({kA});
-  start({kC});
+  expect_b_to_wait_for_a(receipt);
 }
 
 TEST_F(AnchorStory, OneWriteIsEnoughIfOnlyTheProcessDied) {
