@@ -36,7 +36,7 @@ A last row that is narrower than all others, or ends in a node that no road lead
 
 ## Cost
 
-A sound file with no last line end is refused if it ends in a whole speed from 1 to 19. A program that joins its rows with line ends must add one more. Four existing tests had such a text of one row, and got a line end.
+A sound file with no last line end is refused if it ends in a whole speed from 1 to 19. A program that joins its rows with line ends must add one more. Five existing tests had such a text, and were changed.
 A table with a single row whose further columns name another road is refused.
 
 ## Tests

@@ -98,7 +98,7 @@ class OverridesTest(ClusterTest):
             lines = [
                 f"{row['from_osm_node']};{row['to_osm_node']};7,5;;chuva forte à tarde" for row in csv.DictReader(rows)
             ]
-        (self.folder / "rain.csv").write_bytes("\r\n".join([*lines, "-1;-2;5"]).encode("latin-1"))
+        (self.folder / "rain.csv").write_bytes("\r\n".join([*lines, "-1;-2;5;;"]).encode("latin-1"))
 
         self.assertIn("on no road", self.override("load", "rain", self.folder / "rain.csv", "--for", "30m"))
 
