@@ -432,3 +432,8 @@ No map switch was run. These disks hold one such map, and the time for a smaller
 3. **Six query machines have about 34 cores for their nodes,** after the tunnel, the agent and the host. The load of 60% needs 36 on nine, so it cannot spare a zone without another quarter off.
 4. **Serving takes half of a query node,** and the network and the hop are 90% of a call. The searches are no longer the cost.
 5. **A moved downtown** overloads its three replicas until others have loaded it, and query nodes still come to have 13 GB of the map's 14.
+
+## The fifth run
+
+**The question:** does a cluster of the sizing table's machines keep each promise at the brief's own size, through its three failures and the routine faults? That size has not run on separate machines for three releases.
+One machine of 32 cores cannot answer it: the table asks for 88 cores and 352 GiB, and the callers need about 30 cores more. The smallest cluster for it has those eleven machines, four for callers, one for the drivers and the checker, and one for the operator's commands.
