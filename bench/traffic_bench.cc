@@ -28,6 +28,8 @@ struct Options {
   int64_t warm_up_s = 30;
   int64_t seconds = 20;
   int threads = 1;
+  int64_t report_s = 600;
+  std::pair<int64_t, int64_t> gap_s;
   std::filesystem::path recording;
 };
 
@@ -115,9 +117,9 @@ class TrafficBench {
 
     const size_t untimed = options_.warm_up_s * 1000 / kStepMs;
     // A long warm-up is a soak.
-    constexpr size_t kStepsToReport = 600'000 / kStepMs;
-    for (size_t done = 0; done < untimed; done += kStepsToReport) {
-      replay(std::span{recording}.subspan(done, std::min(kStepsToReport, untimed - done)));
+    const size_t steps_to_report = options_.report_s * 1000 / kStepMs;
+    for (size_t done = 0; done < untimed; done += steps_to_report) {
+      replay(std::span{recording}.subspan(done, std::min(steps_to_report, untimed - done)));
       fmt::print("second {} bytes {:.0f} a segment\n", (now_ms_ - kStartMs) / 1000,
                  (anonymous_bytes() - bytes_before) / segments);
     }
@@ -146,8 +148,11 @@ class TrafficBench {
     Totals totals;
     for (const auto& parts : steps) {
       now_ms_ += kStepMs;
+      const int64_t second = (now_ms_ - kStartMs) / 1000;
+      const bool is_lost = second >= options_.gap_s.first && second < options_.gap_s.second;
       totals.matching.add([&] {
-        for (const RegionId region : map_.regions()) totals.fixes += match(parts[region], regions_[region]);
+        for (const RegionId region : map_.regions())
+          totals.fixes += match(is_lost ? std::string_view{} : parts[region], regions_[region]);
       });
       if (now_ms_ % kEstimateEveryMs == 0)
         totals.estimating.add([&] { std::ranges::for_each(regions_, &traffic::RegionTraffic::estimate_speeds); });
@@ -155,7 +160,7 @@ class TrafficBench {
     return totals;
   }
 
-  double match(const std::string& part, traffic::RegionTraffic& region) {
+  double match(std::string_view part, traffic::RegionTraffic& region) {
     unpacked_.clear();
     if (!part.empty()) value_or_fail(traffic::unpack_fixes(part, unpacked_));
     region.add(unpacked_, now_ms_);
@@ -196,6 +201,10 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--threads", options.threads, "That each region may use")->capture_default_str();
   app.add_option("--recording", options.recording, "A file that keeps the fixes for later runs on the same map");
   app.add_option("--warm-up", options.warm_up_s, "Seconds of driving that are not timed")->capture_default_str();
+  app.add_option("--report-every", options.report_s, "Seconds of the warm-up between two reports of the memory")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--gap", options.gap_s, "Two seconds between which all fixes are lost");
   app.add_option("--seconds", options.seconds, "Seconds of driving that are timed")
       ->check(CLI::Range(5, 86400))
       ->capture_default_str();

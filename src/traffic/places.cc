@@ -196,7 +196,7 @@ void Places::pass_time(Stamp now) {
       for (int64_t at = 0; at < std::min(minutes, std::ssize(open)); ++at)
         place.settled.settle(first_open_minute() + at, std::span{open}.subspan(at), place.set_drivers);
     }
-    arrivals_.clear();
+    arrivals_ = {};
   }
   now_ = std::max(now_, now);
 }
@@ -421,7 +421,7 @@ void Places::close_round() {
 
   heard_.clear();
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
-  arrivals_.clear();
+  arrivals_ = {};
   for (auto& [key, square] : census_)
     square.forget_before(now() - kFreshS, (now() / 60 - Arrivals::kMinutes) * 60 / kTickS);
   census_.erase_if([](const SquareCensus& square) { return square == SquareCensus{}; });

@@ -99,6 +99,42 @@ TEST(FixOrder, APlainJamShowsThoughItsFixesOvertakeEachOther) {
   }
 }
 
+// A plain jam whose feed turns to disorder at any time. In a crowded fleet, so many drivers come and go that no Rewind
+// is to be had just in case.
+double least_delay_after_disorder_s(uint64_t seed, bool is_crowded) {
+  Random random{seed};
+  const Road road = random.chance(0.5) ? kMain : kSideStreet;
+  Street street{road};
+  const Car phone{.every_s = std::array{2.0, 4.0, 10.0, 14.5}[random.below(4)], .has_sensors = random.chance(0.7)};
+  const double gap_m = random.uniform(30, 60);
+  for (int car = 0; car < 3; ++car) street.drive(street.queue(1560 - gap_m * car, 99, 0.0), 2 * car, phone, 500);
+  const double halt_s = 1560 / road.m_s();
+  const double from_s = halt_s + random.uniform(-60, 100);
+  const double usual_s = random.chance(0.5) ? 0 : random.uniform(0, 45);
+  const bool is_one_gap = random.chance(0.5);
+  resend(street, [&](const Fix& fix) {
+    const double second = second_of(fix);
+    if (second < from_s) return second + usual_s;
+    if (is_one_gap) return second + (second < from_s + 35 ? 45 : 0);
+    return second + random.uniform(0, 45);
+  });
+  for (int stranger = 0; is_crowded && stranger < 5000; ++stranger) {
+    const int64_t unix_ms = Scene::kStartUnixMs + 100 * stranger;
+    street.upload({.driver = DriverHash{10'000} + stranger, .unix_ms = unix_ms, .place = street.town().place('A')},
+                  stranger / 10.0);
+  }
+  return street.delays(static_cast<int>(halt_s + 170) / 5 * 5, 500).least_s;
+}
+
+TEST(FixOrder, APlainJamShowsThoughItsFixesBeginToOvertakeInACrowdedFleet) {
+  for (uint64_t seed = 0; seed < seed_count(100); ++seed)
+    EXPECT_GE(least_delay_after_disorder_s(seed, true), 59.5) << "seed " << seed;
+}
+
+TEST(FixOrder, APlainJamShowsThoughTheFirstLateFixIsNextToTheOneThatOvertookIt) {
+  test::expect_known_bug("overtaking-fix-stays-a-jump", least_delay_after_disorder_s(584, false) >= 59.5);
+}
+
 using Feed = std::function<void(Street&, std::vector<Fix>)>;
 
 // Replaces each car's uploads by what the feed makes of its fixes, which are in order of time.

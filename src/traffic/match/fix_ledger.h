@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
+#include <span>
 
 #include "base/stamp.h"
 #include "traffic/known_driver.h"
@@ -72,6 +73,9 @@ class FixLedger {
   bool lacks(const Fix& fix) const;
   const LastSent& last() const { return last_; }
   const FixNumbers& numbers() const { return numbers_; }
+  std::span<const Gap> gaps() const { return {gaps_.data(), gaps_.size()}; }
+  // Adds one that overlaps no other. If there are too many, the one that matters least goes.
+  void open(Gap gap);
   bool is_heard_once() const {
     return gaps_.size() == 1 && gaps_[0].from_unix_ms == 0 && gaps_[0].until_unix_ms == last_.unix_ms;
   }
@@ -91,7 +95,6 @@ class FixLedger {
   Verdict add_late(const Fix& fix, bool is_frozen);
   // Ends the run of fixes that repeated the last place.
   void close_echoes(DriverHash driver);
-  void open(Gap gap);
   Gaps::const_iterator gap_for(const Fix& fix) const;
 
   LastSent last_;

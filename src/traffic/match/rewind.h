@@ -33,6 +33,7 @@ class Rewind {
   void follow_again(Matcher& matcher, Track& track, Moment received, Stamp now);
   // Whether no late fix can reach its latest gap any more.
   bool is_over() const { return fixes_.empty() || fixes_.last_unix_ms() - gap_until_unix_ms_ > kReachMs; }
+  bool has_start() const { return has_start_; }
   // Starts to load what the next `follow` reads and writes.
   void load_ahead() const {
     fixes_.load_ahead();

@@ -21,6 +21,8 @@ class SenderClock {
     every_s_ = static_cast<uint8_t>(std::min<float>(elapsed_s, UINT8_MAX));
     return jumped;
   }
+  // Whether a fix that is so late could be taken for a jump.
+  bool is_early(float late_s) const { return least_late_s_ - late_s >= kLeastJumpS; }
   // How far the cluster's time is ahead when a prompt fix arrives.
   float least_late_s() const { return least_late_s_; }
 

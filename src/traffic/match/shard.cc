@@ -126,8 +126,8 @@ FixLedger::Verdict Shard::judge(const Queued& one, uint32_t track, int64_t uploa
   has_recalled_[track] = true;
   const KnownDriver* const known = matcher_.parted(tracks_[track].driver);
   if (known != nullptr) marks_[track].take_up(known->track.rhythm, known->times.seen_unix_ms);
-  if (const auto departed = departed_.extract(tracks_[track].driver)) {
-    ledgers_[track].go_on_from(departed.mapped());
+  if (const auto departed = departed_.take(tracks_[track].driver)) {
+    ledgers_[track].go_on_from(*departed);
   } else if (known != nullptr) {
     ledgers_[track].go_on_from(FixLedger{*known});
   }
@@ -210,7 +210,8 @@ void Shard::follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int6
   times.note_lateness(static_cast<float>(received.unix_ms - upload_unix_ms) * 1e-3F);
   const bool is_late = fix.unix_ms <= times.seen_unix_ms;
   if (!is_late && rewind_due_) follow_again(track, now);
-  const uint32_t followed = is_late && !can_rewind(fix, verdict.gap, track) ? spare_track_for(fix, use) : track;
+  if (is_late && times.seen_unix_ms - fix.unix_ms <= Rewind::kReachMs) rewinds_.note_overtaken(track);
+  const uint32_t followed = is_late && !belongs_to_track(fix, verdict.gap, track) ? spare_track_for(fix, use) : track;
   const int64_t leg_ms = is_late && followed == track ? 0 : fix.unix_ms - tracks_[followed].unix_ms();
   tracks_[followed].times.lead_s = times.lead_s;
   worth = followed != track ? matcher_.follow(tracks_[followed], fix, received, use, now)
@@ -236,10 +237,36 @@ Worth Shard::follow_latest(const Queued& one, bool leaves_gap, uint32_t track, S
   const Fix& fix = one.fix;
   if (one.use == Use::kTracksOnly || !(leaves_gap || rewinds_[track] != nullptr))
     return matcher_.follow(tracks_[track], fix, one.received, one.use, now);
+  if (leaves_gap && !may_have_rewind(one, track)) {
+    rewinds_.refuse(track);
+    return matcher_.follow(tracks_[track], fix, one.received, one.use, now);
+  }
   Rewind& rewind = rewinds_.find_or_add(track);
   const Worth worth = rewind.follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
   if (rewind.is_over()) rewinds_.drop(track);
   return worth;
+}
+
+// Across any other gap, one long leg tells enough to keep the floor's guarantee.
+[[gnu::noinline]] bool Shard::may_have_rewind(const Queued& one, uint32_t track) {
+  const Track& before = tracks_[track];
+  // A fix that is much less late than its driver's others has overtaken some, and would pass for a jump of its clock.
+  const float late_s = static_cast<float>(to_ms(one.received.stamp) - one.fix.unix_ms) * 1e-3F;
+  if (before.is_on_road() && before.clock.is_early(late_s)) rewinds_.note_overtaken(track);
+  // A new driver's late fixes may be all that shows it driving into a jam.
+  const bool is_new = matcher_.times_of(before, one.use).seen_unix_ms == 0 ||
+                      (rewinds_[track] != nullptr && rewinds_[track]->has_start());
+  // A long leg reports no loss, so the floor would let go of a car that counts for it, or is about to.
+  constexpr float kLeastLostS = 50;
+  constexpr float kMostLostS = 900;
+  const float lost_s = before.holds.has_driven() ? before.losses.lost_s() : 0;
+  return rewinds_.has_room_for(track) || is_new || (lost_s >= kLeastLostS && lost_s <= kMostLostS);
+}
+
+bool Shard::belongs_to_track(const Fix& fix, FixLedger::Gap gap, uint32_t track) const {
+  // A track that was refused a Rewind has been followed across the gap, so a spare one would count that way twice.
+  return can_rewind(fix, gap, track) ||
+         (rewinds_.was_refused(track) && gap.has(fix.unix_ms) && gap.length_ms() <= match::kLongestMoveMs);
 }
 
 bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const {
@@ -247,7 +274,10 @@ bool Shard::can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const
 }
 
 [[gnu::noinline]] Worth Shard::put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track) {
-  if (gap.length_ms() <= FixLedger::kLeastGapMs || !rewinds_[track]->add_late(one.fix)) return leave_out();
+  if (gap.length_ms() <= FixLedger::kLeastGapMs || !can_rewind(one.fix, gap, track) ||
+      !rewinds_[track]->add_late(one.fix)) {
+    return leave_out();
+  }
   rewind_due_ = one.received;
   return tracks_[track].has_driven_from(one.fix.place) ? Worth::kFollowed : Worth::kStill;
 }
@@ -423,8 +453,8 @@ void Shard::list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) con
     const uint64_t entry = index_[slot_of(known.driver)];
     if (const uint32_t track = (entry & kTrackMask) - 1; entry != 0 && has_recalled_[track]) {
       known.gaps = ledgers_[track].summary(known.times.seen_unix_ms);
-    } else if (const auto departed = departed_.find(known.driver); departed != departed_.end()) {
-      known.gaps = departed->second.summary(known.times.seen_unix_ms);
+    } else if (const auto departed = departed_.find(known.driver)) {
+      known.gaps = departed->summary(known.times.seen_unix_ms);
     }
   }
 }
@@ -471,9 +501,7 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
       ledgers[at].forget_places(tracks_[at].may_store_fix(now) ? tracks_[at].trace.motion().place() : Coordinate{});
   });
   if (serializer.is_for_disk()) {
-    decltype(departed_) remembered;
-    std::ranges::copy_if(departed_, std::inserter(remembered, remembered.end()),
-                         [this](const auto& one) { return matcher_.parted(one.first) != nullptr; });
+    Departed remembered = departed_.only([this](DriverHash driver) { return matcher_.parted(driver) != nullptr; });
     decltype(two_phones_) no_phones;
     std::vector<bool> has_none(tracks_.size());
     serializer(remembered, no_phones, has_none);
@@ -485,7 +513,7 @@ void Shard::serialize(Serializer& serializer, Stamp now) {
   if (serializer.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
-void Shard::part_from(uint32_t track) {
+void Shard::part_from(uint32_t track, Departed& leaving) {
   two_phones_.erase(tracks_[track].driver);
   // A spare track has no ledger.
   if (ledgers_[track].last().unix_ms == 0) return;
@@ -493,7 +521,7 @@ void Shard::part_from(uint32_t track) {
   // A broken feed may have a new driver for each fix, and one fix gives no speed.
   if (ledgers_[track].is_heard_once()) return;
   ledgers_[track].forget_places();
-  departed_[tracks_[track].driver] = std::move(ledgers_[track]);
+  leaving.add(tracks_[track].driver, ledgers_[track]);
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
@@ -501,8 +529,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
   std::erase_if(put_back_,
                 [=](const auto& one) { return one.second.last_unix_ms < now_unix_ms + 1000 * one.second.lead_s; });
-  std::erase_if(departed_,
-                [=](const auto& one) { return one.second.last().unix_ms < now_unix_ms - FixLedger::kRememberedMs; });
+  Departed leaving;
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {
@@ -516,11 +543,12 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
       ++kept;
     } else {
-      part_from(track);
+      part_from(track, leaving);
       matcher_.report_vanished(tracks_[track], now_unix_ms);
       matcher_.part_from(tracks_[track]);
     }
   }
+  departed_.merge(std::move(leaving), now_unix_ms - FixLedger::kRememberedMs);
   tracks_.resize(kept);
   presences_.resize(kept);
   marks_.resize(kept);
@@ -528,6 +556,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   rewinds_.resize(kept);
   for (std::vector<bool>* flags : {&has_recalled_, &has_two_phones_, &is_halting_}) flags->resize(kept);
   was_heard_.assign(kept, false);
+  rewinds_.age();
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }
 

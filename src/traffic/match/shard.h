@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "traffic/match/fix_ledger.h"
+#include "traffic/match/departed.h"
 #include "traffic/match/fix_marks.h"
 #include "traffic/match/matcher.h"
 #include "traffic/match/presence.h"
@@ -105,8 +105,12 @@ class Shard {
   void recall(uint32_t track);
   void follow(Queued& one, FixLedger::Verdict verdict, uint32_t track, int64_t upload_unix_ms, Stamp now);
   Worth follow_latest(const Queued& one, bool leaves_gap, uint32_t track, Stamp now);
+  // Whether a fix that leaves a gap is to be kept in a Rewind.
+  bool may_have_rewind(const Queued& one, uint32_t track);
   bool can_rewind(const Fix& fix, FixLedger::Gap gap, uint32_t track) const;
-  // Gives a late fix to its driver's Rewind, which `follow_again` then runs.
+  // Whether a late fix lies in a time that its driver's own track answers for.
+  bool belongs_to_track(const Fix& fix, FixLedger::Gap gap, uint32_t track) const;
+  // Gives such a fix to its driver's Rewind, if there is one, which `follow_again` then runs.
   Worth put_in_order(const Queued& one, FixLedger::Gap gap, uint32_t track);
   void follow_again(uint32_t track, Stamp now);
   Worth leave_out();
@@ -119,8 +123,8 @@ class Shard {
   bool follow_later_fixes(Track& oldest, const Queued& one, Stamp now);
   bool is_superseded(size_t job) const;
   uint32_t spare_track_for(const Fix& fix, Use use);
-  // Keeps the ledger of a track that is to be dropped.
-  void part_from(uint32_t track);
+  // Adds the ledger of a track that is to be dropped, if it is worth keeping.
+  void part_from(uint32_t track, Departed& leaving);
   void rebuild_index(size_t capacity);
   void plan_jobs();
   void load_ahead(size_t job) const;
@@ -148,8 +152,8 @@ class Shard {
   std::vector<bool> is_halting_;
   // A disk gets none of these, as they hold old places.
   std::unordered_map<DriverHash, TwoPhones> two_phones_;
-  // These are the ledgers of the drivers who have no track. A disk gets only those that the matcher remembers too.
-  std::unordered_map<DriverHash, FixLedger> departed_;
+  // A disk gets only those that the matcher remembers too.
+  Departed departed_;
   // Each is kept until the driver's new clock has reached the old one's last time.
   std::map<DriverHash, PutBack> put_back_;
 };
