@@ -235,7 +235,7 @@ IdVector<RegionId, store::Backlog> backlogs_aged(std::initializer_list<Duration>
 
 TEST(Admission, RefusesABatchOnlyIfMostOfItIsForRegionsThatHaveWaitedAMinute) {
   Admission admission;
-  admission.update(backlogs_aged({10min, 61s, 59s}), nullptr);
+  admission.update(backlogs_aged({10min, 61s, 59s}), nullptr, {});
   EXPECT_EQ(admission.admit(batch_for({0}), {}).error().code, Code::kResourceExhausted);
   EXPECT_TRUE(admission.admit(batch_for({0}), {}).error().message.starts_with("region 0"));
   EXPECT_FALSE(admission.admit(batch_for({0, 1, 2}), {}));
@@ -247,18 +247,18 @@ TEST(Admission, ShutsARegionOnlyWhileItStaysFullLongAfterTheOthersHaveRecovered)
   Admission admission;
   Instant now;
   const auto admit_after = [&](Duration time) { return admission.admit(batch_for({0, 1, 2}), now += time); };
-  admission.update(backlogs_aged({10min, 10min, 10min}), nullptr);
+  admission.update(backlogs_aged({10min, 10min, 10min}), nullptr, now);
   EXPECT_FALSE(admit_after(1h));
-  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr);
+  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr, now);
   EXPECT_TRUE(admit_after(1min));
   EXPECT_TRUE(admit_after(29s));
   const Result<> refused = admit_after(2s);
   ASSERT_FALSE(refused);
   EXPECT_TRUE(refused.error().message.starts_with("region 1"));
   EXPECT_TRUE(admission.admit(batch_for({0, 2}), now));
-  admission.update(backlogs_aged({0s, 0s, 0s}), nullptr);
+  admission.update(backlogs_aged({0s, 0s, 0s}), nullptr, now);
   EXPECT_TRUE(admit_after(1s));
-  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr);
+  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr, now);
   EXPECT_TRUE(admit_after(1s));
 }
 
@@ -269,7 +269,7 @@ TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
     IdVector<RegionId, store::Backlog> backlog;
     for (const uint64_t millions : million_fixes) backlog.push_back({millions * 1'000'000 * traffic::kPackedFixBytes});
     Admission admission;
-    admission.update(backlog, &snapshot);
+    admission.update(backlog, &snapshot, {});
     return admission.admit(batch_for({region}), {});
   };
   EXPECT_TRUE(admits({5, 1, 1}, 0));
@@ -278,6 +278,25 @@ TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
   EXPECT_FALSE(admits({20, 20, 1}, 1));
   snapshot.manifest.mutable_seals(0)->set_owner(7);
   EXPECT_TRUE(admits({20, 20, 1}, 1));
+}
+
+TEST(Admission, TakesTheUsualFeedWhileABurstIsWorkedOffButNotWhileTheBacklogGrowsOrStandsStill) {
+  snapshot::Snapshot snapshot = snapshot_of(3);
+  for (auto& seal : *snapshot.manifest.mutable_seals()) seal.set_fixes_per_s(100'000);
+  const auto refused_after = [&](int64_t fixes, int64_t more_each_second) {
+    Admission admission;
+    for (Duration age = 0s; age < 100s; age += 1s, fixes += more_each_second) {
+      IdVector<RegionId, store::Backlog> backlog(3);
+      backlog[RegionId{0}] = {static_cast<uint64_t>(fixes) * traffic::kPackedFixBytes, age};
+      admission.update(backlog, &snapshot, Instant{} + age);
+      if (!admission.admit(batch_for({0, 1, 2}), Instant{} + age)) return age;
+    }
+    return Duration::max();
+  };
+  EXPECT_EQ(refused_after(7'000'000, -60'000), Duration::max());
+  EXPECT_EQ(refused_after(20'000'000, -60'000), 30s);
+  EXPECT_EQ(refused_after(3'100'000, 60'000), 30s);
+  EXPECT_EQ(refused_after(7'000'000, 0), 61s);
 }
 
 double extra_work_for_each_fix_s(int gap_s, int ingest_nodes, int fixes = 50, bool is_backlog = false) {

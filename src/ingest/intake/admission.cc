@@ -15,6 +15,11 @@ constexpr double kAssumedFixesPerS = 400'000;
 constexpr Duration kLongestWait = 60s;
 // A refusal holds up other regions too, so one that is only the last to recover from a fault is given time.
 constexpr Duration kLongestOverfilled = 30s;
+// The usual feed adds little to a burst, so refusing it would spare the owner nothing. It is taken while the backlog
+// grows by no more than this, and is cleared within this time, which leaves the rest of the promise for a change of
+// owner.
+constexpr double kMostGrowth = 1.25;
+constexpr Duration kLongestToWorkOff = 75s;
 
 Result<> wait_for(RegionId region) {
   const std::string cause = fmt::format("region {} has too many probes to match; send this batch later", region);
@@ -23,7 +28,7 @@ Result<> wait_for(RegionId region) {
 
 }  // namespace
 
-void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest,
+void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest, Instant now,
                        Duration since_outage) {
   const auto seal_of = [newest](RegionId region) -> const snapshot::pb::Seal& {
     const bool known = newest != nullptr && newest->freshness.ids().contains(region);
@@ -44,8 +49,14 @@ void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const 
       const double fixes = static_cast<double>(bytes) / traffic::kPackedFixBytes;
       const Duration to_clear = from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS));
       const bool is_stuck = backlog[region].age > kLongestWait && since_outage > timers::kRecoveredWithin;
-      regions_[region].is_full = to_clear > timers::kMaxTimeToClear || is_stuck;
-      if (!regions_[region].is_full) regions_[region].overfilled.reset();
+      Region& one = regions_[region];
+      if (std::exchange(one.bytes, backlog[region].bytes) > backlog[region].bytes) one.last_fell = now;
+      one.is_full = to_clear > timers::kMaxTimeToClear || is_stuck;
+      if (!one.is_full) one.overfilled.reset();
+      if (!one.overfilled) one.overfilled_bytes = one.bytes;
+      one.is_working_off = to_clear <= kLongestToWorkOff &&
+                           static_cast<double>(one.bytes) <= kMostGrowth * static_cast<double>(one.overfilled_bytes) &&
+                           (!is_stuck || now - one.last_fell < timers::kRecoveredWithin);
     }
   }
 }
@@ -64,7 +75,7 @@ Result<> Admission::admit(const store::Entry& batch, Instant now) {
   for (const RegionId region : full) {
     std::optional<Instant>& overfilled = regions_[region].overfilled;
     overfilled = overfilled.value_or(now);
-    if (overfilled <= now - kLongestOverfilled) return wait_for(region);
+    if (overfilled <= now - kLongestOverfilled && !regions_[region].is_working_off) return wait_for(region);
   }
   return {};
 }

@@ -192,7 +192,7 @@ void Intake::refresh() {
   if (status->hears_majority) majority_heard_ = scope_.now();
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const std::lock_guard lock{mutex_};
-  admission_.update(status->backlog, newest.get(), scope_.now() - last_outage_);
+  admission_.update(status->backlog, newest.get(), scope_.now(), scope_.now() - last_outage_);
 }
 
 }  // namespace kestrel::ingest
