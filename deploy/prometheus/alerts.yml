@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
 
+      - alert: KestrelNoTrafficNodeToSpare
+        expr: kestrel_indispensable_traffic_nodes > 0 and on (instance) kestrel_controller == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The other traffic nodes lack the memory or the cores to take over from one that fails
+
       - alert: KestrelCallersFileBroken
         expr: kestrel_callers_file_broken == 1
         for: 2m

@@ -80,6 +80,17 @@ tests:
             exp_annotations:
               summary: No majority of ingest nodes is up, so probes are refused and no snapshot is published
 
+  - name: the traffic nodes fill up
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_controller{instance="a"}', values: 1x20}
+      - {series: 'kestrel_indispensable_traffic_nodes{instance="a"}', values: 0x5 3x14}
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing}
+      - eval_time: 17m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelNoTrafficNodeToSpare"}', value: 1}]
+
   - name: a region stalls
     interval: 1m
     input_series:

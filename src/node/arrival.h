@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "cluster/view.h"
+#include "snapshot/snapshot.h"
 
 namespace kestrel::node {
 
@@ -33,6 +34,33 @@ class Arrival {
   Instant changed_;
   std::vector<RegionId> regions_;
   bool over_ = false;
+};
+
+// Tells when a traffic node that has started carries its share, and the others have recovered from carrying it. Only
+// then can the next node be spared.
+class OwnersArrival {
+ public:
+  // A smaller map's regions change hands within a round.
+  static constexpr uint64_t kLeastSegments = 2'000'000;
+  // Longer than the controller's pause between two moves.
+  static constexpr Duration kQuiet = 5s;
+  // The runbook waits for two minutes.
+  static constexpr Duration kLongest = 100s;
+  // This is twice the longest period.
+  static constexpr Duration kPunctualWithin = 30s;
+
+  explicit OwnersArrival(uint64_t map_segments = 0) : over_(map_segments < kLeastSegments) {}
+
+  // `newest` may be null.
+  void observe(const cluster::ClusterView& view, std::string_view name, const cluster::pb::Report& own,
+               const snapshot::Snapshot* newest, Instant now);
+  // Stays true once it is.
+  bool is_over() const { return over_; }
+
+ private:
+  std::optional<Instant> began_;
+  Instant changed_;
+  bool over_;
 };
 
 }  // namespace kestrel::node

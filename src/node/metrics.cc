@@ -197,6 +197,8 @@ void add_placement(Page& page, const Vitals& vitals) {
   const auto unfollowed =
       std::ranges::count(view.layout().regions(), false, &cluster::pb::RegionPlacement::has_follower);
   page.gauge("kestrel_regions_without_follower", "Regions for which no other traffic node has room").add(unfollowed);
+  page.gauge("kestrel_indispensable_traffic_nodes", "Traffic nodes whose regions the others lack the room for")
+      .add(view.layout().indispensable_size());
   page.gauge("kestrel_nodes", "Live nodes");
   for (const auto role : {cluster::pb::INGEST, cluster::pb::TRAFFIC, cluster::pb::QUERY}) {
     page.add(view.urls_of(role).size(), {{"role", role_name(role)}});

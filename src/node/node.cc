@@ -7,6 +7,7 @@
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
 #include "map/paging/page_faults.h"
+#include "node/idle_cores.h"
 #include "node/member_guard.h"
 #include "node/metrics.h"
 
@@ -131,6 +132,7 @@ Node::Node(NodeOptions options)
 
   serve_monitoring();
   directory_.add_reporter(cluster::CpuReporter{});
+  if (traffic_) directory_.add_reporter(IdleCoresReporter{});
   directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
   router_.keep_to_cluster(cluster_, store::kCallsOfAnyCluster);
   server_.start(router_);
@@ -158,6 +160,7 @@ void Node::start_role(NodeOptions& options) {
     traffic_.emplace(maps, router_, directory_,
                      ingest::TrafficOptions{credentials, options.threads, options.ingest.usual,
                                             options.ingest.max_memory, options.follows_none});
+    owners_arrival_ = OwnersArrival{maps.initial().segments().size()};
   } else {
     drain_mark_.emplace(options.ingest.data, directory_);
     share_writer_.emplace(options.ingest.data, directory_);
@@ -202,6 +205,9 @@ void Node::complete_report(cluster::pb::Report& report) {
   const std::lock_guard lock{report_mutex_};
   last_report_ = report;
   if (query_) arrival_.observe(*directory_.view(), directory_.self().name(), BootClock::now());
+  if (traffic_ && !owners_arrival_.is_over())
+    owners_arrival_.observe(*directory_.view(), directory_.self().name(), report, newest_heard().get(),
+                            BootClock::now());
 }
 
 Vitals Node::vitals() const {
@@ -222,7 +228,7 @@ Vitals Node::vitals() const {
   }
   const std::lock_guard lock{report_mutex_};
   vitals.report = last_report_;
-  vitals.arriving = query_ && !arrival_.is_over();
+  vitals.arriving = query_ ? !arrival_.is_over() : !owners_arrival_.is_over();
   const bool has_cluster_map = last_report_ && map_folder_.library().find(last_report_->maps().committed());
   vitals.map_id = has_cluster_map ? last_report_->maps().committed() : map_folder_.library().initial().id();
   return vitals;

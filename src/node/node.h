@@ -85,6 +85,7 @@ class Node {
   mutable std::mutex report_mutex_;
   std::optional<cluster::pb::Report> last_report_;
   Arrival arrival_;
+  OwnersArrival owners_arrival_;
   SymptomCounter symptoms_;
 
   // May be null.

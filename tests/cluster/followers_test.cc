@@ -37,6 +37,12 @@ struct FollowedCluster : SimulatedCluster {
     for (const RegionId region : kEveryRegion) count += view().owner(region)->name() == name;
     return count;
   }
+  void overload_first_node() {
+    for (const RegionId region : view().regions_of("traffic-0")) conditions["traffic-0"].matching[region] = 1;
+  }
+  void set_copies(bool have_come) {
+    for (int node = 0; node < 6; ++node) conditions[fmt::format("traffic-{}", node)].has_copies = have_come;
+  }
   int most_on_a_node() const {
     std::map<const pb::Node*, int> counts;
     for (const RegionId region : kEveryRegion) {
@@ -106,50 +112,50 @@ TEST(FollowerPlacement, NodesThatAreToldToFollowNoneStillTakeOverAndShareRegions
 
 TEST(FollowerPlacement, ARegionMovesOnlyOnceItsNextOwnerHasACopy) {
   FollowedCluster cluster{20};
-  cluster.machine("traffic-0").cut_power();
+  cluster.overload_first_node();
+  cluster.set_copies(false);
   cluster.world.run_for(30s);
-  cluster.conditions["traffic-0"].has_copies = false;
-  cluster.machine("traffic-0").start();
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 4);
+  cluster.set_copies(true);
   cluster.world.run_for(30s);
-  EXPECT_EQ(cluster.owned_by("traffic-0"), 0);
-  cluster.conditions["traffic-0"].has_copies = true;
-  cluster.world.run_for(30s);
-  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+  EXPECT_LE(cluster.owned_by("traffic-0"), 2);
   EXPECT_EQ(cluster.followed(), kRegionCount);
 }
 
 TEST(FollowerPlacement, ACopyThatNeverComesOnlyDelaysAMove) {
   FollowedCluster cluster{20};
-  cluster.machine("traffic-0").cut_power();
-  cluster.world.run_for(30s);
-  cluster.conditions["traffic-0"].has_copies = false;
-  cluster.machine("traffic-0").start();
+  cluster.overload_first_node();
+  cluster.set_copies(false);
   cluster.world.run_for(70s);
-  EXPECT_EQ(cluster.owned_by("traffic-0"), 1);
+  EXPECT_EQ(cluster.owned_by("traffic-0"), 3);
 }
 
 TEST(FollowerPlacement, AMoveDoesNotWaitForACopyFromANodeThatIsBehindInAnotherRegion) {
   FollowedCluster cluster{20};
-  cluster.machine("traffic-0").cut_power();
+  cluster.overload_first_node();
+  cluster.conditions["traffic-0"].behind_in[cluster.view().regions_of("traffic-0").back()] = 20s;
+  cluster.set_copies(false);
   cluster.world.run_for(30s);
-  for (int node = 1; node < 6; ++node) {
-    const std::string name = fmt::format("traffic-{}", node);
-    cluster.conditions[name].behind_in[cluster.view().regions_of(name).back()] = 20s;
-  }
-  cluster.conditions["traffic-0"].has_copies = false;
-  cluster.machine("traffic-0").start();
-  cluster.world.run_for(30s);
-  EXPECT_GE(cluster.owned_by("traffic-0"), 3);
+  EXPECT_LE(cluster.owned_by("traffic-0"), 2);
 }
 
 TEST(FollowerPlacement, NorFromOneThatLacksTheCoresForItsFollowers) {
   FollowedCluster cluster{20};
+  cluster.overload_first_node();
+  cluster.set_copies(false);
+  cluster.conditions["traffic-0"].has_copies = true;
+  cluster.conditions["traffic-0"].follower_lag = 8s;
+  cluster.world.run_for(30s);
+  EXPECT_LE(cluster.owned_by("traffic-0"), 2);
+}
+
+TEST(FollowerPlacement, NorIfTheNextOwnerIsFarShortOfItsShare) {
+  FollowedCluster cluster{20};
   cluster.machine("traffic-0").cut_power();
   cluster.world.run_for(30s);
-  for (int node = 1; node < 6; ++node) cluster.conditions[fmt::format("traffic-{}", node)].follower_lag = 8s;
   cluster.conditions["traffic-0"].has_copies = false;
   cluster.machine("traffic-0").start();
-  cluster.world.run_for(30s);
+  cluster.world.run_for(10s);
   EXPECT_GE(cluster.owned_by("traffic-0"), 3);
 }
 

@@ -84,6 +84,8 @@ class SimulatedCluster::Program {
     if (!conditions_.matcher_stuck) conditions_.matched_at = now;
     report.set_hops_per_second(static_cast<float>(conditions_.hops_per_second));
     report.set_problem(conditions_.problem);
+    report.set_cores(conditions_.cores);
+    if (conditions_.idle_cores) report.set_idle_cores(*conditions_.idle_cores);
     report.set_stopping(conditions_.stopping);
     if (directory.self().role() == pb::INGEST) play_publisher(report);
     const Instant committed = std::min(now, cluster_.commits_until);
@@ -97,8 +99,8 @@ class SimulatedCluster::Program {
       pb::RegionReport& one = *report.add_regions();
       one.set_region(region.value);
       one.set_load(static_cast<float>(conditions_.load[region] + conditions_.matching[region]));
-      one.set_matched(conditions_.replaying.count(region));
-      if (conditions_.is_restoring) continue;
+      one.set_matched(conditions_.reads_on ? to_ms(now.time_since_epoch()) : conditions_.replaying.count(region));
+      if (conditions_.is_restoring || conditions_.restoring.contains(region)) continue;
       one.set_age_ms(to_ms(now - conditions_.matched_at + conditions_.behind + conditions_.behind_in[region]));
     }
     if (directory.self().role() != pb::QUERY && cluster_.shape_.owner_bytes > 0)

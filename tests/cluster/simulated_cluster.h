@@ -39,7 +39,9 @@ struct Conditions {
   // How long the node takes to stage a snapshot. That comes into service one lease after the usual time.
   Duration staging = 300ms;
   bool matcher_stuck = false;
-  // When it last was not.
+  // Its owners go on reading probes, even while they make no seal.
+  bool reads_on = false;
+  // When it last was not stuck.
   Instant matched_at;
   std::string problem;
   bool stopping = false;
@@ -54,9 +56,14 @@ struct Conditions {
   std::map<RegionId, Duration> behind_in;
   // While set, no region that it owns has caught up, and only those in `replaying` have matched anything.
   bool is_restoring = false;
+  // The same holds for these regions in any case.
+  std::set<RegionId> restoring;
   std::set<RegionId> replaying;
   std::map<RegionId, double> load;
   double hops_per_second = 0;
+  // What its process takes, and what is left on its machine.
+  float cores = 0;
+  std::optional<float> idle_cores;
   // The load of an owner. That of calls is made anew at each step.
   std::map<RegionId, double> matching;
   // What a query node has written down for its next start.

@@ -51,7 +51,12 @@ class SimulatedWorkers final : public Workers {
     const Duration delay = jobs_.delay + (pace == Pace::kStarting ? jobs_.starting_delay : 0s) +
                            (pace == Pace::kLive ? jobs_.live_delay : 0s) +
                            (pace == Pace::kFollowing ? jobs_.following_delay : 0s);
-    machine_.after(delay + machine_.world().between(1ms, 50ms), std::move(job));
+    Duration queued{};
+    if (SimulatedCluster::Core* const core = jobs_.core) {
+      core->free_at = std::max(core->free_at, machine_.world().now()) + core->each_job;
+      queued = core->free_at - machine_.world().now();
+    }
+    machine_.after(queued + delay + machine_.world().between(1ms, 50ms), std::move(job));
   }
 
  private:
@@ -120,7 +125,10 @@ struct SimulatedCluster::TrafficNode {
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::TRAFFIC)),
         owners(machine, machine.router(), maps, store, workers, views, machine.url()) {
     directory.on_change([&](const cluster::ViewPtr& view) { views.publish(cluster.with_assignments(*view)); });
-    directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
+    directory.add_reporter([&](cluster::pb::Report& report) {
+      owners.add_to(report);
+      report.set_stopping(cluster.stopping.contains(&machine));
+    });
     maps.add(next_map());
   }
 
@@ -274,6 +282,7 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
   options.self.set_name(machine.url());
   options.self.set_url(machine.url());
   options.self.set_role(role);
+  if (SharedMachines::is_on) options.self.set_machine(machine.url().substr(machine.url().find('-') + 1));
   options.snapshot_period = period_;
   options.level = level;
   for (const RegionId region : map().regions())

@@ -48,8 +48,24 @@ class SimulatedCluster {
     static inline bool is_on = false;
   };
 
+  // While one lives, the ingest node and the traffic node that have the same number say that they share a machine.
+  struct SharedMachines {
+    SharedMachines() { is_on = true; }
+    ~SharedMachines() { is_on = false; }
+
+    static inline bool is_on = false;
+  };
+
+  // Runs one job at a time, in the order given.
+  struct Core {
+    Duration each_job{0};
+    Instant free_at;
+  };
+
   // One node's workers.
   struct Jobs {
+    // If it is set, jobs wait for it before their delays begin.
+    Core* core = nullptr;
     Duration delay{0};
     // So much more for those of an owner's first seconds.
     Duration starting_delay{0};
@@ -128,6 +144,8 @@ class SimulatedCluster {
   // By URL: the ingest nodes that have been given the wrong map for their next start.
   std::map<std::string, map::Map> wrong_maps;
   std::map<const simulation::Machine*, Jobs> jobs;
+  // The traffic nodes that say that they have been told to stop.
+  std::set<const simulation::Machine*> stopping;
   // The next `assign` leaves it with no room anywhere.
   RegionId unplaced;
   // While set, the voting query nodes stage nothing.

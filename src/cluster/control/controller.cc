@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "cluster/control/status.h"
+#include "cluster/control/zone_risks.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kLongestGathering = 5s;
 // Each new layout goes to every node, so a large cluster gets them less often.
 constexpr Duration kPlanPeriod = 100ms;
 constexpr Duration kPlanPeriodForEachNode = 1ms;
+constexpr Duration kRiskCheckPeriod = 15s;
 
 StagingLoad staging_load(const Placement& placement, Members living) {
   StagingLoad load;
@@ -88,6 +90,12 @@ void Controller::plan(Instant now) {
         options_.calm_period.value_or(std::min(period_for(staging_load(*served, living_)), timers::kMaxSnapshotPeriod));
     if (std::exchange(calm_period_, wanted) != wanted && wanted > options_.snapshot_period)
       spdlog::info("while all is calm, snapshots come every {} s", to_seconds(wanted));
+    if (now >= next_risk_check_) {
+      std::vector<double> sizes;
+      for (const OwnerPlanner::Ownership& one : served->owners()) sizes.push_back(one.segments);
+      indispensable_ = indispensable_among(living_, OwnerRoom{roster_}, sizes);
+      next_risk_check_ = now + kRiskCheckPeriod;
+    }
   }
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
@@ -123,6 +131,7 @@ pb::Layout Controller::layout() const {
   }
   // A cluster that has just lost nodes needs all the others, and those resend to the lost.
   if (layout.silent().empty()) layout.set_avoided(sick_.avoided());
+  for (const std::string& name : indispensable_) layout.add_indispensable(name);
   maps_.write(layout);
   return layout;
 }

@@ -52,6 +52,8 @@ class Controller {
   bool is_minoritys_plan_ = false;
   std::vector<const Member*> living_;
   Duration calm_period_{0};
+  std::vector<std::string> indispensable_;
+  Instant next_risk_check_;
   Instant last_tick_;
   Instant next_plan_;
   // While the cluster is first starting: how many nodes have come, and how long more are waited for.

@@ -1,5 +1,7 @@
 #include "cluster/control/owner_planner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <functional>
@@ -24,6 +26,15 @@ constexpr Duration kWaitForTurn = 15s;
 constexpr Duration kLongestTurn = 60s;
 // The share of a node's room that may be starting a turn.
 constexpr double kMostStarting = 0.1;
+// A node that is starting this much for each of its threads takes no more from a live owner. That is seconds of work.
+constexpr double kStartingSegmentsPerThread = 500'000;
+// A busy node's regions take turns at its cores, so each may wait this long for its next.
+constexpr Duration kLongestGap = 20s;
+// A region that is older has used half of its promise, and goes to any node that is doing better.
+constexpr Duration kMostLate = timers::kProbeInSnapshotWithin / 2;
+// Others fill only this share of their room with the regions of a node that restarts. A full node evicts the map's
+// pages, and then all of its regions are late.
+constexpr double kMostFilledInRestart = 0.85;
 constexpr Duration kCaughtUpWithin = 3s;
 // A node with such a region has no cores to spare for another, whatever its load seems to be.
 constexpr Duration kFarBehind = 5s;
@@ -38,6 +49,9 @@ constexpr double kMoveMargin = 0.85;
 // its work. Evening out small differences would cost more in copies than it gains.
 constexpr double kBusyShare = 0.4;
 constexpr double kFarLighter = 0.7;
+// A host that takes some of a machine's time inflates its load for a while. So it is this share if the other node has
+// about as much of the map, and neither is behind.
+constexpr double kFarLighterAtSameSize = 0.5;
 // The thread-seconds a second that sealing the whole map is taken to cost. It decides until load has been measured.
 constexpr double kLoadOfSize = 0.5;
 
@@ -59,7 +73,7 @@ bool has_been_complete(const Ownership& one) {
 
 bool has_work_to_lose(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
-  return one.went_to_heir || (report != nullptr && report->matched() + report->unmatched() > 0);
+  return one.goes_on || has_been_complete(one) || (report != nullptr && report->matched() + report->unmatched() > 0);
 }
 
 bool is_followed_by(const Ownership& one, const Member& node) {
@@ -67,10 +81,11 @@ bool is_followed_by(const Ownership& one, const Member& node) {
   return report != nullptr && report->has_lag_ms() && std::cmp_less(report->lag_ms(), to_ms(kCaughtUpWithin));
 }
 
-// Zero if it is not known.
+// Zero while it is being restored. Until it has once caught up, it is at least as old as its owner's work on it.
 Duration age_of(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
-  return std::chrono::milliseconds{report != nullptr ? report->age_ms() : 0};
+  if (report != nullptr && report->has_age_ms()) return std::chrono::milliseconds{report->age_ms()};
+  return one.fixes_read > 0 ? one.last_read - one.since : 0s;
 }
 
 double late_s(const Ownership& one) { return std::max(one.lately_behind_s, to_seconds(age_of(one))); }
@@ -82,6 +97,10 @@ bool has_own_backlog(const Ownership& one, const IdVector<RegionId, Ownership>& 
     return other.owner == one.owner && 2 * late_s(other) < late_s(one);
   };
   return late_s(one) > to_seconds(kFarBehind) && std::ranges::any_of(regions, is_far_ahead);
+}
+
+void log_move(const Ownership& one, const Member& to, std::string_view why) {
+  spdlog::info("region {} moves from {} to {}, {}", one.region, one.owner->node.name(), to.node.name(), why);
 }
 
 // The decisions of one step.
@@ -103,8 +122,12 @@ class Round {
         taker->weight += weight(one);
         taker->segments += one.segments;
         if (now - one.since < kLeastTenure && !has_caught_up(one)) taker->starting += one.segments;
+        if (now - one.since < kLongestMove && !has_been_complete(one)) taker->incomplete += one.segments;
+        taker->came_empty = false;
         taker->stalling |= is_slow(one);
         taker->age = std::max(taker->age, age_of(one));
+        taker->lately_behind_s = std::max(taker->lately_behind_s, late_s(one));
+        taker->is_busy |= is_working_off(one);
       }
     }
   }
@@ -134,19 +157,22 @@ class Round {
       Taker* const heir = heir_of(*one);
       Taker* const taker = heir != nullptr ? heir : lightest_for(*one);
       const Taker* stalled = taker_of(*one);
-      if (taker == nullptr && one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
-      if (taker == nullptr || (stalled != nullptr && !taker->can_relieve(*one))) continue;
+      if (taker == nullptr || !gains_by_move(*one, *taker, heir != nullptr)) {
+        if (one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
+        continue;
+      }
       if (stalled != nullptr) bench_[stalled->member->start] = now_ + kBenchedFor;
+      if (stalled != nullptr) log_move(*one, *taker->member, "as its seals have stalled");
+      const bool goes_on = heir != nullptr || one->owner != nullptr;
       give(*one, *taker);
-      one->went_to_heir = heir != nullptr;
+      one->goes_on = goes_on;
     }
   }
 
-  // After a power cut, the first traffic node to report gets every region. One that comes while no region has caught up
-  // takes its share at once, from those that are still being restored, as they have little work to lose. A node that
-  // has any region takes none, so nothing moves to and fro.
+  // A node that restarts finds its regions with others, and after a power cut the first to report has them all. It
+  // takes its share at once, from those that are still being restored from a checkpoint, as they have little work to
+  // lose. A node that has any region takes none, so nothing moves to and fro.
   void deal_to_latecomers() {
-    if (std::ranges::any_of(regions_, has_been_complete)) return;
     std::vector<Taker*> latecomers;
     for (auto& [index, taker] : takers_) {
       if (taker.segments == 0 && !taker.benched) latecomers.push_back(&taker);
@@ -183,6 +209,7 @@ class Round {
       return node->node.draining() || std::isinf(room.to_fill(*node)) ? 0 : room.to_fill(*node) - held[node];
     };
     for (Ownership* one : oldest_first(&Ownership::lacks_room)) {
+      if (now_ < one->awaits_owner_until) continue;
       const auto roomiest = std::ranges::max_element(reserves, {}, left_on);
       if (roomiest == reserves.end() || left_on(*roomiest) < one->segments) continue;
       held[*roomiest] += one->segments;
@@ -202,8 +229,9 @@ class Round {
   }
 
   // Plans the one move that takes most off the busiest node without making another as busy. A node replays one such
-  // region at a time, so that its others stay punctual.
-  void rebalance() {
+  // region at a time, so that its others stay punctual. But one that is far short of its share, as after a restart, has
+  // the cores to spare. It takes the copy as the owner, and does so even while all the others are late.
+  void rebalance(bool are_all_late) {
     if (takers_.empty()) return;
     const Taker& busiest =
         std::ranges::max_element(takers_, {}, [](const auto& entry) { return entry.second.busyness(0); })->second;
@@ -214,14 +242,23 @@ class Round {
     Ownership* best = nullptr;
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
-      if (has_own_backlog(one, regions_)) continue;
+      if (has_own_backlog(one, regions_) || !has_been_complete(one)) continue;
       const Taker* taker = lightest_for(one);
-      if (taker == nullptr || taker->stalling || taker->is_behind() || taker->benched || taker->starting > 0) continue;
+      if (taker == nullptr || taker->stalling || !taker->can_start() || taker->benched) continue;
+      if ((taker->starting > 0 || are_all_late) && !taker->is_far_emptier_than(busiest)) continue;
       if (taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
-      if (busiest.busyness(0) < kBusyShare && taker->busyness(0) > kFarLighter * busiest.busyness(0)) continue;
+      const bool may_pass = busiest.lately_behind_s < to_seconds(kFarBehind) && !taker->is_far_emptier_than(busiest);
+      const double far_lighter = may_pass ? kFarLighterAtSameSize : kFarLighter;
+      if (busiest.busyness(0) < kBusyShare && taker->busyness(0) > far_lighter * busiest.busyness(0)) continue;
       if (best == nullptr || merit(one) > merit(*best)) best = &one;
     }
-    if (best != nullptr) best->successor = lightest_for(*best)->member;
+    if (best == nullptr) return;
+    Taker& taker = *lightest_for(*best);
+    best->successor = taker.member;
+    if (!taker.is_far_emptier_than(busiest)) return;
+    log_move(*best, *taker.member, "which is short of its share");
+    give(*best, taker);
+    best->goes_on = true;
   }
 
   // A move is given up if it no longer helps, or if its successor cannot take the region.
@@ -240,6 +277,10 @@ class Round {
     // A load that was measured during a start says little, so this goes by size.
     double fullness(double more) const { return (segments + more) / member->threads(); }
     bool is_behind() const { return age > kFarBehind; }
+    bool can_start() const {
+      return !is_behind() && std::max(starting, incomplete) < kStartingSegmentsPerThread * member->threads();
+    }
+    bool is_far_emptier_than(const Taker& other) const { return fullness(0) < kFarLighter * other.fullness(0); }
     // When all nodes are overloaded, regions stall for want of cores. One that is really stuck goes on ageing.
     bool can_relieve(const Ownership& stalled) const {
       const bool is_as_late = is_behind() && age_of(stalled) > kFarBehind && 2 * age > age_of(stalled);
@@ -250,17 +291,43 @@ class Round {
     }
 
     const Member* member = nullptr;
-    // These four are in segments.
+    // These five are in segments.
     double to_fill = 0;
     double to_keep = 0;
     double segments = 0;
     double starting = 0;
+    double incomplete = 0;
     double weight = 0;
     bool stalling = false;
     // This is the age of its oldest region.
     Duration age{};
+    double lately_behind_s = 0;
+    // Whether it is working off a backlog.
+    bool is_busy = false;
     bool benched = false;
+    // Whether it had no region when this step began.
+    bool came_empty = true;
   };
+
+  // Whether it is behind, and its owner is matching its probes.
+  bool is_working_off(const Ownership& one) const {
+    return one.fixes_read > 0 && now_ - one.last_read < kLongestGap && !has_caught_up(one);
+  }
+
+  // For a region whose owner is lost, draining or stalled.
+  bool gains_by_move(const Ownership& one, const Taker& to, bool is_heir) {
+    const bool has_time = is_heir ? !to.is_behind() : to.can_start();
+    const bool has_slack = to.segments == 0 || to.segments + one.segments <= kMostFilledInRestart * to.to_fill;
+    if (one.owner == nullptr) return now_ >= one.awaits_owner_until || to.came_empty || (has_time && has_slack);
+    if (one.traffic_node() == nullptr) return true;
+    const Taker* from = taker_of(one);
+    if (from == nullptr && is_stalled(one) && !is_working_off(one)) return true;
+    if (from == nullptr) return has_time && (has_slack || !one.owner->report.stopping());
+    if (!to.can_relieve(one)) return false;
+    if (is_working_off(one) && has_own_backlog(one, regions_)) return false;
+    if (!from->is_busy || age_of(one) > kMostLate) return true;
+    return has_time && (!is_working_off(one) || to.busyness(weight(one)) < from->busyness(0));
+  }
 
   // Null if the region has no owner, or one that is draining.
   Taker* taker_of(const Ownership& one) {
@@ -320,7 +387,8 @@ class Round {
     }
     one.owner = one.successor = nullptr;
     one.lacks_room = true;
-    one.went_to_heir = false;
+    one.goes_on = false;
+    one.fixes_read = 0;
     one.since = now_;
   }
 
@@ -355,22 +423,29 @@ OwnerPlanner::OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments
 void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, bool takes_turns, Instant now) {
   const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
   for (Ownership& one : regions_) {
+    if (one.traffic_node() != nullptr && !one.owner->alive && one.owner->report.stopping())
+      one.awaits_owner_until = now + kRestartWithin;
     if (one.owner != nullptr && (!one.owner->alive || !one.owner->has(one.map))) one.owner = nullptr;
     if (one.lacks_room) continue;
     if (one.owner == nullptr) {  // A node that is working on it anyway, as under an earlier controller, goes on.
-      // Of several, one may have been cut off, and so be far behind.
+      // Of several, one may have been cut off, and so be far behind, or be handing the region over.
       const auto worker = std::ranges::min_element(nodes, {}, [&](const Member* member) {
         const pb::RegionReport* report = member->report_on(one.map, one.region);
-        return std::pair{report == nullptr, report != nullptr && std::cmp_greater(report->age_ms(), to_ms(kUsefulLag))};
+        const bool is_far_behind = report != nullptr && std::cmp_greater(report->age_ms(), to_ms(kUsefulLag));
+        return std::tuple{report == nullptr, is_far_behind, member->node.draining()};
       });
       if (worker == nodes.end() || (*worker)->report_on(one.map, one.region) == nullptr) continue;
       one.owner = *worker;
       one.since = now;
     }
     if (const pb::RegionReport* report = one.owner->report_on(one.map, one.region)) {
-      one.load += blend * (report->load() - one.load);
+      // A start's own work would make a node that is taking on its share seem full.
+      const bool is_starting = one.goes_on && now - one.since < kLeastTenure && !has_caught_up(one);
+      if (!is_starting) one.load += blend * (report->load() - one.load);
       one.lately_behind_s *= 1 - blend;
       one.lately_behind_s = late_s(one);
+      const uint64_t fixes = report->matched() + report->unmatched();
+      if (std::exchange(one.fixes_read, fixes) != fixes) one.last_read = now;
     }
   }
 
@@ -386,8 +461,8 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
   if (takes_turns) round.take_turns();
   if (const auto moving = std::ranges::find_if(regions_, &Ownership::successor); moving != regions_.end()) {
     round.review_move(*moving);
-  } else if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {
-    round.rebalance();
+  } else if (has_traffic_nodes && now >= next_move_) {
+    round.rebalance(now < recovered_at_);
     move_planned_ = now;
     next_move_ = now + kMovePeriod;
   }
@@ -404,7 +479,9 @@ void OwnerPlanner::finish_move(const std::function<const Member*(RegionId)>& fol
                         one->owner != nullptr && std::ranges::none_of(regions_, holds_up) &&
                         std::ranges::none_of(one->owner->report.followed(), lags);
   if (can_wait && !is_followed_by(*one, *one->successor)) return;
+  if (one->owner != nullptr) log_move(*one, *one->successor, "which is less busy");
   one->owner = std::exchange(one->successor, nullptr);
+  one->goes_on = true;
   one->since = now;
   next_move_ = now + kMovePeriod;
 }

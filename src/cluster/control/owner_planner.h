@@ -10,6 +10,9 @@ namespace kestrel::cluster {
 
 // Decides which node owns each region. It takes the verdicts on stalled owners from snapshot::Crews, and does no I/O.
 //
+// A slow node is not a dead one. While a region's owner gets on with it, the region moves only with its state, to a
+// node that is punctual and is starting few others. See journal/slow-is-not-dead.md.
+//
 // A node gets no more regions than it has room for, but always one. Those that are left over go to ingest nodes that
 // have room, or else take turns with the rest, since the store can drop no batch until every region has matched it.
 class OwnerPlanner {
@@ -30,12 +33,17 @@ class OwnerPlanner {
     const Member* owner = nullptr;
     // Whether that is why it has no owner.
     bool lacks_room = false;
-    // Whether its owner got it for having been its follower.
-    bool went_to_heir = false;
+    // Whether its owner has the last one's state, as its follower, or can copy that.
+    bool goes_on = false;
     // When it got its owner, or began to lack room.
     Instant since;
     // The greatest age that its owner has reported, fading as the load does.
     double lately_behind_s = 0;
+    // If its owner has stopped before it could hand the region over, it may be back by then.
+    Instant awaits_owner_until;
+    // How many fixes its owner has read, and when that last changed.
+    uint64_t fixes_read = 0;
+    Instant last_read;
     // The node to which it is to move for the sake of balance, once that has a copy of its state.
     const Member* successor = nullptr;
   };

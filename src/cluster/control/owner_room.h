@@ -6,6 +6,9 @@
 
 namespace kestrel::cluster {
 
+// A traffic node that restarts is back this soon.
+constexpr Duration kRestartWithin = 15s;
+
 // How many segments each node has the memory to own, by what the nodes have measured. There is no limit until one has.
 // See journal/lost-zone.md.
 class OwnerRoom {

@@ -13,10 +13,11 @@ namespace {
 
 constexpr Duration kFollowTimeout = 10s;
 constexpr Duration kFollowPause = 200ms;
-// How long a new owner waits for a copy from a node that has stopped sealing.
-constexpr Duration kStuckSourcePatience = 1500ms;
-// One that still seals is only busy. It would make the copy in vain, and outrun a start from its checkpoint.
-constexpr Duration kBusySourcePatience = 30s;
+// How long a new owner goes on repeating the last one's steps.
+constexpr Duration kLastStepsWithin = 1500ms;
+// How long it waits for a copy from a live node. One that is stuck refuses. One that is only busy would make the copy
+// in vain, and outrun a start from its checkpoint.
+constexpr Duration kSourcePatience = 30s;
 constexpr uint32_t kPartsAtOnce = 4;
 // A takeover waits for the job under way, so that stays short.
 constexpr size_t kMostTurnsInJob = 4;
@@ -246,6 +247,7 @@ net::Task<> Follower::run_job(std::vector<Replay::Turn> turns, bool copies) {
   const Result<> outcome = co_await job_done_;
   note_outcome(outcome);
   if (!outcome) co_return;
+  shop_.last_matched = scope_.now();
   log_.add(tracker_->take_recorded());
   if (count > 0) as_of_ = heard_[count - 1];
   heard_.erase(heard_.begin(), heard_.begin() + count);
@@ -288,7 +290,7 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   hurry_job();
   // The last owner may have sealed a round that this has yet to repeat.
   const auto is_catching_up = [this] { return tracker_ && lineage_ != 0 && !heard_.empty(); };
-  for (const Instant until = scope_.now() + kStuckSourcePatience; is_catching_up() && scope_.now() < until;) {
+  for (const Instant until = scope_.now() + kLastStepsWithin; is_catching_up() && scope_.now() < until;) {
     shop_.lanes.live.hurry();
     co_await scope_.sleep(timers::kLeaderTick);
   }
@@ -297,15 +299,12 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
     const Result<> outcome = co_await job_done_;
     note_outcome(outcome);
   }
-  const Duration period = std::chrono::milliseconds{request.hold_ms()} - timers::kOwnersHold;
-  const bool is_sealing = snapshot::moment_of(request).stamp - snapshot::made_at(request.previous()) < 2 * period;
   // A follower that has stood still would have to match again all that the last owner has matched since.
   bool is_far_behind = scope_.now() - as_of_ > kWorthNewCopy;
   for (auto url = urls.begin(); (is_far_behind || !can_meet(request, arrived)) && url != urls.end(); ++url) {
     is_far_behind = false;
     const net::Future<Result<>> done;
-    const Duration patience = is_sealing ? kBusySourcePatience : kStuckSourcePatience;
-    listening_.emplace(shop_.loop).spawn(copy_to_own(*url, patience, done));
+    listening_.emplace(shop_.loop).spawn(copy_to_own(*url, done));
     const auto is_alive = [&] {
       const cluster::ViewPtr view = shop_.views.view();
       return std::ranges::count(view->nodes(), *url, &cluster::pb::Node::url) != 0;
@@ -316,8 +315,8 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   co_return can_meet(request, arrived) ? std::move(tracker_) : nullptr;
 }
 
-net::Task<> Follower::copy_to_own(std::string url, Duration patience, net::Future<Result<>> done) {
-  const Result<> copied = co_await copy_from(url, patience);
+net::Task<> Follower::copy_to_own(std::string url, net::Future<Result<>> done) {
+  const Result<> copied = co_await copy_from(url, kSourcePatience);
   if (!copied) spdlog::info("region {} gets no copy from {}: {}", region_, url, copied.error().message);
   done.set(copied);
 }

@@ -69,7 +69,7 @@ class Follower {
   // It repeats no more steps until it has a new copy.
   void lose_track(const Error& why);
 
-  net::Task<> copy_to_own(std::string url, Duration patience, net::Future<Result<>> done);
+  net::Task<> copy_to_own(std::string url, net::Future<Result<>> done);
   bool can_meet(const snapshot::pb::SealRequest& request, Instant arrived);
 
   Workshop& shop_;

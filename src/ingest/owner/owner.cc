@@ -110,9 +110,19 @@ void Owner::serve(const FollowCall& call) {
   if (call.request().to_own()) shop_.lanes.live.hurry();
 }
 
+// The leader does not ask again while it waits for an answer, so the time that a busy node takes over one must not
+// count.
+bool Owner::is_finished() const {
+  if (gave_up_) return true;
+  const bool is_at_work = waiting_ || sealing_ || log_.is_handing_over();
+  const Instant next_request = answered_ + timers::leader_patience(hold_ - timers::kOwnersHold);
+  return scope_.now() > (is_at_work && tracker_ ? asked_ + 2 * hold_ : next_request) && scope_.now() > wanted_until_;
+}
+
 bool Owner::has_been_passed_over() const {
   const Duration period = hold_ - timers::kOwnersHold;
-  return !waiting_ && !sealing_ && scope_.now() - answered_ > timers::leader_patience(period);
+  return !waiting_ && !sealing_ && !log_.is_handing_over() &&
+         scope_.now() - answered_ > timers::leader_patience(period);
 }
 
 void Owner::add_to(cluster::pb::Report& all) {
@@ -170,8 +180,10 @@ net::Task<> Owner::run(snapshot::pb::SealRequest first, Instant arrived) {
   std::shared_ptr<Tracker> copied = co_await take_copy(first, arrived);
   traffic::Expected expected;
   // Carrying a week over can take longer than probes are kept, so the traffic is inherited afterwards.
-  if (!copied && !snapshot::blobs_of_weeks_to_inherit(first).empty()) {
-    expected = co_await inherit_week(first);
+  const bool inherits_week = !copied && !snapshot::blobs_of_weeks_to_inherit(first).empty();
+  if (inherits_week) expected = co_await inherit_week(first);
+  // The last owner may have sealed for long while this one waited for a copy, too.
+  if (inherits_week || (!copied && asked_ - started_ > timers::kSnapshotPeriod)) {
     first = waiting_->request();
     read_from(first);
   }
@@ -228,7 +240,9 @@ net::Task<> Owner::give_copy() {
     return {};
   };
   const Instant paused = scope_.now();
-  const Result<> made = co_await shop_.workers.run(shop_.loop, std::move(job));
+  // A new owner's copy relieves the node, so it does not queue behind the other regions' work.
+  const Workers::Pace pace = log_.is_next_copy_for_owner() ? Workers::Pace::kStarting : Workers::Pace::kLive;
+  const Result<> made = co_await shop_.workers.run(shop_.loop, std::move(job), pace);
   if (made) spdlog::info("region {} paused for {:.2f} s to be copied", region_, to_seconds(scope_.now() - paused));
   if (!made) spdlog::warn("region {} cannot be copied: {}", region_, made.error().message);
   log_.add(tracker_->take_recorded());
@@ -346,6 +360,7 @@ net::Task<Result<>> Owner::match_next() {
   const auto [fixes, took] = co_await matching;
   last_slice_took_ = scope_.now() - *std::exchange(slice_began_, std::nullopt);
   slice_.learn(taken, took);
+  shop_.last_matched = scope_.now();
   shop_.throughput.count(fixes);
   if (!complete_as_of_ && tracker_->complete_as_of() && scope_.now() - started_ > timers::kOwnerStartAllowance) {
     spdlog::info("region {} took {:.1f} s to restore, and {:.1f} s to catch up", region_,

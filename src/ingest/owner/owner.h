@@ -43,7 +43,7 @@ class Owner {
   StepLog& log() { return log_; }
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
-  bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  bool is_finished() const;
   // Set once an exception has ended it.
   const std::optional<Error>& broken_by() const { return broken_by_; }
   bool has_sealed() const { return has_sealed_; }

@@ -165,7 +165,15 @@ void Owners::judge_spare_time() {
   if (starved_for_ > kFollowerLingers + kTidyEvery) shop_.recovery = kLongestRecovery;
 }
 
+// A new owner waits long for its copy. It cannot tell a busy node from one whose workers hang, or that cannot read.
+void Owners::refuse_copies_if_stuck() {
+  if (scope_.now() - shop_.last_matched <= timers::kOwnerPatience) return;
+  for (auto& [key, owner] : owners_) owner.log().refuse_copies_after(kTidyEvery);
+  for (auto& [key, one] : followers_) one.follower->log().refuse_copies_after(kTidyEvery);
+}
+
 void Owners::tidy_and_report() {
+  refuse_copies_if_stuck();
   note_breakdowns();
   for (auto& [region, owner] : owners_) owner.wait_out_outage();
   std::erase_if(owners_,

@@ -48,6 +48,7 @@ class Owners {
   void leave_lost_ingest_nodes();
   void note_breakdowns();
   void judge_spare_time();
+  void refuse_copies_if_stuck();
   void tidy_and_report();
   bool is_dismissed(const Owner& owner) const;
   cluster::pb::OwnerMemory measure_memory();

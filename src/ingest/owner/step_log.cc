@@ -42,6 +42,11 @@ Instant StepLog::copy_wanted_until() const {
   return until;
 }
 
+bool StepLog::is_handing_over() const {
+  return is_next_copy_for_owner() ||
+         std::ranges::any_of(entries_, [](const Entry& one) { return one.is_for_owner && one.recorded.parcel; });
+}
+
 void StepLog::drop_late_copiers() {
   std::erase_if(copiers_, [this](const FollowCall& call) { return call.deadline() <= scope_.now(); });
 }
@@ -69,6 +74,11 @@ void StepLog::follow(const FollowCall& call) {
   if (request.lineage() != lineage_ || request.next() < first_ || request.next() > end())
     return call.reply(error(Code::kOutOfRange, "the owner no longer has the steps since its copy"));
   request.next() < end() ? reply(call, request.next()) : waiting_.push_back(call);
+}
+
+void StepLog::refuse_copies_after(Duration wait) {
+  for (; !copiers_.empty() && scope_.now() - copiers_.front().exchange().arrived() >= wait; copiers_.pop_front())
+    copiers_.front().reply(error(Code::kUnavailable, "the node has stopped matching"));
 }
 
 void StepLog::reply(const FollowCall& call, uint64_t from) const {

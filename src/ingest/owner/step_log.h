@@ -33,8 +33,13 @@ class StepLog {
   // Whether a caller waits for the tracker to record a copy.
   bool wants_copy() const { return copy_wanted_until() > scope_.now(); }
   Instant copy_wanted_until() const;
+  bool is_next_copy_for_owner() const { return !copiers_.empty() && copiers_.front().request().to_own(); }
+  // Whether the next owner waits for a copy, or is fetching one.
+  bool is_handing_over() const;
 
   void follow(const FollowCall& call);
+  // Fails the calls that have waited so long for a copy.
+  void refuse_copies_after(Duration wait);
   void get_part(const GetPartCall& call);
 
  private:

@@ -11,11 +11,24 @@ namespace {
 
 // An owner that has yet to catch up keeps its region for this long: the next would have to start from nothing.
 constexpr Duration kStartPatience = 60s;
+// For so long, an owner that answers late may be only busy. The second holds while any node seals, as the controller
+// can then find the region a traffic node.
+constexpr Duration kBusyPatience = 45s;
+constexpr Duration kLongestBusyPatience = 80s;
 // The regions that are adopted at once from live owners, before any adopter has caught up.
 constexpr int kFirstAdopters = 3;
 constexpr int kMostBackOff = 2;
 // With nothing new to cover, an owner shows progress by having been complete this recently.
 constexpr Duration kIdleButComplete = 5s;
+
+// One that has not answered in time may be only slow.
+bool has_failed(const Worker& worker) { return worker.failure && worker.failure != Code::kDeadlineExceeded; }
+
+bool is_beside_traffic_node(const cluster::pb::Node& node, const cluster::ClusterView& view) {
+  return !node.machine().empty() && std::ranges::any_of(view.nodes(), [&](const cluster::pb::Node& other) {
+    return other.role() == cluster::pb::TRAFFIC && other.machine() == node.machine();
+  });
+}
 
 }  // namespace
 
@@ -56,7 +69,7 @@ void Crews::review(RegionId region, const cluster::ClusterView& view, Instant no
   const bool is_as_good = crew.former.has_been_current ? crew.owner.keeps_up : crew.owner.has_advanced;
   const bool has_handed_over = is_as_good || crew.former.url == crew.owner.url;
   if (!crew.former.url.empty() &&
-      (has_handed_over || crew.former.failure || !std::ranges::any_of(view.nodes(), is_former))) {
+      (has_handed_over || has_failed(crew.former) || !std::ranges::any_of(view.nodes(), is_former))) {
     crew.former = {};
   }
 }
@@ -80,12 +93,15 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
                      : has_owner ? haste_ == Haste::kPromised && can_start_adopter()
                                  : !may_soon_have_owner(crew, view);
   if (!hires || urls.empty()) return;
-  crew.failed_adoptions = adopted && !crew.adopter.has_been_current ? crew.failed_adoptions + 1 : 0;
-  // One that is stopping would be gone before it had caught up.
+  // One that is stopping would be gone before it had caught up. One beside a traffic node has only that node's cores.
+  const bool needs_own_cores = has_owner && !adopted && may_be_only_busy(crew);
   std::vector<std::string> staying;
   for (const cluster::pb::Node& node : view.nodes()) {
-    if (node.role() == cluster::pb::INGEST && !node.draining()) staying.push_back(node.url());
+    if (node.role() != cluster::pb::INGEST || node.draining()) continue;
+    if (!needs_own_cores || !is_beside_traffic_node(node, view)) staying.push_back(node.url());
   }
+  if (staying.empty() && needs_own_cores) return;
+  crew.failed_adoptions = adopted && !crew.adopter.has_been_current ? crew.failed_adoptions + 1 : 0;
   const std::vector<std::string>& choices = staying.empty() ? urls : staying;
   const cluster::pb::Node* stand_in = view.stand_in(region, map_);
   const auto last = std::ranges::find(choices, crew.adopter.url);
@@ -110,6 +126,12 @@ bool Crews::is_owner_stuck(const Crew& crew) const {
          round_began_ - crew.advanced > period_ + timers::kRegionPatience;
 }
 
+bool Crews::may_be_only_busy(const Crew& crew) const {
+  const auto is_owner = [&](const Crew& other) { return nodes_advanced_.contains(other.owner.url); };
+  const Duration patience = std::ranges::any_of(crews_, is_owner) ? kLongestBusyPatience : kBusyPatience;
+  return !has_failed(crew.owner) && round_began_ - crew.advanced <= patience;
+}
+
 // Each adopter that has caught up lets another start, so their number doubles for as long as they do.
 bool Crews::can_start_adopter() const {
   int room = kFirstAdopters;
@@ -123,7 +145,7 @@ bool Crews::can_start_adopter() const {
 bool Crews::has_adopter_failed(const Crew& crew) const {
   const Worker& adopter = crew.adopter;
   const Duration patience = (period_ + timers::kRegionPatience) * (1 + std::min(crew.failed_adoptions, kMostBackOff));
-  return (adopter.failure && adopter.failure != Code::kDeadlineExceeded) || round_began_ - adopter.advanced >= patience;
+  return has_failed(adopter) || round_began_ - adopter.advanced >= patience;
 }
 
 // An owner may have become the former one while its reply was on the way.

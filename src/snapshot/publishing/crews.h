@@ -80,6 +80,7 @@ class Crews {
   void review_adopter(RegionId region, const cluster::ClusterView& view, Instant now);
   bool may_soon_have_owner(const Crew& crew, const cluster::ClusterView& view) const;
   bool is_owner_stuck(const Crew& crew) const;
+  bool may_be_only_busy(const Crew& crew) const;
   bool can_start_adopter() const;
   bool has_adopter_failed(const Crew& crew) const;
   Duration idle_for(const Worker& worker) const { return round_began_ - worker.advanced - period_; }
