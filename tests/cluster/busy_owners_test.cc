@@ -78,6 +78,20 @@ TEST(BusyOwners, GiveARestartedNodeTheRegionsThatTheyAreStillRestoring) {
   EXPECT_EQ(cluster.view().regions_of(name(0)), own);
 }
 
+TEST(BusyOwners, LeaveARestartedNodesCoresToItsBurst) {
+  Platform cluster;
+  const std::vector<RegionId> own = cluster.view().regions_of(name(0));
+  cluster.of(0).backlog[own.back()] = 10 * kSegments;
+  cluster.world.run_for(1s);
+  for (int node = 0; node < 3; ++node) cluster.of(node).restoring = {own.begin(), own.end()};
+  cluster.machine(name(0)).kill();
+  cluster.world.run_for(3s);
+  cluster.machine(name(0)).start();
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.view().owner(own.back())->name(), name(0));
+  EXPECT_LE(cluster.owned_by(0), 4);
+}
+
 TEST(BusyOwners, KeepARegionWhoseBacklogTheyHaveBegun) {
   Platform cluster;
   const RegionId burst = cluster.view().regions_of(name(0)).front();

@@ -99,6 +99,7 @@ class SimulatedCluster::Program {
       pb::RegionReport& one = *report.add_regions();
       one.set_region(region.value);
       one.set_load(static_cast<float>(conditions_.load[region] + conditions_.matching[region]));
+      if (conditions_.backlog.contains(region)) one.set_backlog(conditions_.backlog.at(region));
       one.set_matched(conditions_.reads_on ? to_ms(now.time_since_epoch()) : conditions_.replaying.count(region));
       if (conditions_.is_restoring || conditions_.restoring.contains(region)) continue;
       one.set_age_ms(to_ms(now - conditions_.matched_at + conditions_.behind + conditions_.behind_in[region]));

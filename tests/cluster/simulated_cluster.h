@@ -59,6 +59,7 @@ struct Conditions {
   // The same holds for these regions in any case.
   std::set<RegionId> restoring;
   std::set<RegionId> replaying;
+  std::map<RegionId, uint64_t> backlog;
   std::map<RegionId, double> load;
   double hops_per_second = 0;
   // What its process takes, and what is left on its machine.

@@ -35,6 +35,9 @@ constexpr Duration kMostLate = timers::kProbeInSnapshotWithin / 2;
 // Others fill only this share of their room with the regions of a node that restarts. A full node evicts the map's
 // pages, and then all of its regions are late.
 constexpr double kMostFilledInRestart = 0.85;
+// So many waiting fixes for each segment are minutes of the usual feed.
+constexpr double kBurstPerSegment = 2;
+constexpr Duration kBurstMovesWithin = 10s;
 constexpr Duration kCaughtUpWithin = 3s;
 // A node with such a region has no cores to spare for another, whatever its load seems to be.
 constexpr Duration kFarBehind = 5s;
@@ -57,6 +60,9 @@ constexpr double kLoadOfSize = 0.5;
 
 double weight(const Ownership& one) { return one.load + kLoadOfSize * one.size; }
 
+// In segments. Matching a fix takes about as long as restoring a segment.
+double work_to_start(const Ownership& one) { return one.segments + one.backlog; }
+
 bool is_slow(const Ownership& one) { return one.owner->slow_on.contains({one.map, one.region}); }
 
 bool is_stalled(const Ownership& one) { return is_slow(one) && one.owner->slow_on.at({one.map, one.region}); }
@@ -73,7 +79,7 @@ bool has_been_complete(const Ownership& one) {
 
 bool has_work_to_lose(const Ownership& one) {
   const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
-  return one.goes_on || has_been_complete(one) || (report != nullptr && report->matched() + report->unmatched() > 0);
+  return one.goes_on || (report != nullptr && report->matched() + report->unmatched() > 0);
 }
 
 bool is_followed_by(const Ownership& one, const Member& node) {
@@ -121,8 +127,9 @@ class Round {
       if (Taker* taker = taker_of(one)) {
         taker->weight += weight(one);
         taker->segments += one.segments;
+        taker->backlog += one.backlog;
         if (now - one.since < kLeastTenure && !has_caught_up(one)) taker->starting += one.segments;
-        if (now - one.since < kLongestMove && !has_been_complete(one)) taker->incomplete += one.segments;
+        if (now - one.since < kLongestMove && !has_been_complete(one)) taker->incomplete += work_to_start(one);
         taker->came_empty = false;
         taker->stalling |= is_slow(one);
         taker->age = std::max(taker->age, age_of(one));
@@ -178,19 +185,21 @@ class Round {
       if (taker.segments == 0 && !taker.benched) latecomers.push_back(&taker);
     }
     if (latecomers.empty()) return;
-    std::vector<Ownership*> unbegun =
-        oldest_first([this](const Ownership& one) { return taker_of(one) != nullptr && !has_work_to_lose(one); });
-    std::ranges::stable_sort(unbegun, std::greater{}, &Ownership::segments);
+    std::vector<Ownership*> unbegun = oldest_first([this](const Ownership& one) {
+      // A burst gains more from idle cores than it loses with a few seconds of busy ones.
+      const bool is_new_burst = one.backlog > kBurstPerSegment * one.segments && now_ - one.since < kBurstMovesWithin;
+      return taker_of(one) != nullptr && !has_been_complete(one) && (is_new_burst || !has_work_to_lose(one));
+    });
+    std::ranges::stable_sort(unbegun, std::greater{}, [](const Ownership* one) { return work_to_start(*one); });
     while (!unbegun.empty()) {
       // This is the largest of the fullest node.
-      const auto next =
-          std::ranges::max_element(unbegun, {}, [this](auto* one) { return taker_of(*one)->fullness(0); });
+      const auto next = std::ranges::max_element(unbegun, {}, [this](auto* one) { return taker_of(*one)->work(0); });
       Ownership& one = **next;
       unbegun.erase(next);
       Taker& to = **std::ranges::min_element(latecomers, {}, [&](const Taker* taker) {
-        return std::pair{!taker->has_room_for(one), taker->fullness(one.segments)};
+        return std::pair{!taker->has_room_for(one), taker->work(work_to_start(one))};
       });
-      if (to.has_room_for(one) && to.fullness(one.segments) < taker_of(one)->fullness(0)) give(one, to);
+      if (to.has_room_for(one) && to.work(work_to_start(one)) < taker_of(one)->work(0)) give(one, to);
     }
   }
 
@@ -275,12 +284,14 @@ class Round {
   struct Taker {
     double busyness(double more) const { return (weight + more) / member->threads(); }
     // A load that was measured during a start says little, so this goes by size.
-    double fullness(double more) const { return (segments + more) / member->threads(); }
+    double work(double more) const { return (segments + backlog + more) / member->threads(); }
     bool is_behind() const { return age > kFarBehind; }
     bool can_start() const {
       return !is_behind() && std::max(starting, incomplete) < kStartingSegmentsPerThread * member->threads();
     }
-    bool is_far_emptier_than(const Taker& other) const { return fullness(0) < kFarLighter * other.fullness(0); }
+    bool is_far_emptier_than(const Taker& other) const {
+      return segments / member->threads() < kFarLighter * other.segments / other.member->threads();
+    }
     // When all nodes are overloaded, regions stall for want of cores. One that is really stuck goes on ageing.
     bool can_relieve(const Ownership& stalled) const {
       const bool is_as_late = is_behind() && age_of(stalled) > kFarBehind && 2 * age > age_of(stalled);
@@ -298,6 +309,7 @@ class Round {
     double starting = 0;
     double incomplete = 0;
     double weight = 0;
+    double backlog = 0;
     bool stalling = false;
     // This is the age of its oldest region.
     Duration age{};
@@ -384,6 +396,7 @@ class Round {
     if (Taker* former = taker_of(one)) {
       former->weight -= weight(one);
       former->segments -= one.segments;
+      former->backlog -= one.backlog;
     }
     one.owner = one.successor = nullptr;
     one.lacks_room = true;
@@ -396,6 +409,7 @@ class Round {
     leave_waiting(one);
     taker.weight += weight(one);
     taker.segments += one.segments;
+    taker.backlog += one.backlog;
     taker.starting += one.segments;
     one.owner = taker.member;
     one.lacks_room = false;
@@ -445,6 +459,8 @@ void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, 
       one.lately_behind_s *= 1 - blend;
       one.lately_behind_s = late_s(one);
       const uint64_t fixes = report->matched() + report->unmatched();
+      // An owner knows of no backlog until it has read.
+      if (report->backlog() > 0 || report->has_age_ms()) one.backlog = static_cast<double>(report->backlog());
       if (std::exchange(one.fixes_read, fixes) != fixes) one.last_read = now;
     }
   }

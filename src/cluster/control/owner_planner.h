@@ -41,6 +41,8 @@ class OwnerPlanner {
     double lately_behind_s = 0;
     // If its owner has stopped before it could hand the region over, it may be back by then.
     Instant awaits_owner_until;
+    // The fixes that waited when an owner last said so.
+    double backlog = 0;
     // How many fixes its owner has read, and when that last changed.
     uint64_t fixes_read = 0;
     Instant last_read;
