@@ -123,6 +123,23 @@ TEST(Forks, AClockThatIsBehindTurnsNoIdBack) {
   test::expect_known_bug("wrong-clock-behind-after-fork", ids_beside_a_clock_that_is_off(1, -2min, false).go_on);
 }
 
+TEST(Forks, ClocksThatHaveJustSteppedBackGiveNoIdTwice) {
+  for (const Duration step : {8h, 9000h}) {
+    Fork fork{1};
+    for (simulation::Machine* node : fork.cluster.ingest) node->step_calendar(step);
+    fork.world.run_for(20s);
+    for (simulation::Machine* node : fork.cluster.ingest) node->step_calendar(-step);
+    fork.begin_lost_side();
+    fork.world.run_for(1min);
+    const SnapshotId lost = fork.cluster.newest()->id();
+    fork.cluster.query->cut_power();
+    fork.restore_volume();
+    fork.cluster.query->start();
+    ASSERT_TRUE(fork.world.run_until([&] { return fork.cluster.newest() && fork.cluster.newest()->as_of(); }, 1min));
+    EXPECT_GT(fork.cluster.newest()->id(), lost);
+  }
+}
+
 TEST(Forks, AClockThatIsAheadMovesIdsNoFurther) {
   for (const uint64_t seed : {1, 2}) {
     EXPECT_LT(ids_beside_a_clock_that_is_off(seed, 1h, false).lead, 1s);

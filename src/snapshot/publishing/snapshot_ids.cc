@@ -1,6 +1,7 @@
 #include "snapshot/publishing/snapshot_ids.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "snapshot/format.h"
 #include "store/membership.h"
@@ -24,7 +25,10 @@ constexpr SnapshotId ids_in(int64_t ticks) { return static_cast<SnapshotId>(tick
 // years behind from moving ids far ahead.
 SnapshotId paced_id(const Basis& basis, int64_t unix_ms) {
   if (basis.last_drawn_unix_ms() == 0) return basis.last_id();
-  const int64_t steps = unix_ms / kMsInIdStep - basis.last_drawn_unix_ms() / kMsInIdStep;
+  int64_t steps = unix_ms / kMsInIdStep - basis.last_drawn_unix_ms() / kMsInIdStep;
+  // A calendar that has stepped back must still tell two histories apart. So it counts from an earlier time, which
+  // seldom changes as it runs on. That moves ids ahead by under a hundredth of the step.
+  if (steps < 0) steps &= std::min<int64_t>(std::bit_ceil<uint64_t>(-steps), kLostTicks) - 1;
   return basis.last_id() + ids_in(std::clamp<int64_t>(steps - 1, 0, kLostTicks));
 }
 
