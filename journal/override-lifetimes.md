@@ -26,7 +26,7 @@ Only the chosen ones were built.
 | | Those when it was set and when the nodes went down | Chosen |
 | What a backup holds | The list of lapsed overrides, with their stamps | A new format, and the stamps mean nothing in the restored cluster |
 | | Ordinary overrides with the latest date that may be right | Chosen. The restored cluster keeps each aside for its whole duration |
-| The feature level | Level 4 | It would have kept the old rules for upgrades. A leader of 0.11.0 misreads nothing, and hands the new field on, so the new rules apply from level 3 |
+| The feature level | Level 4 | It would have kept the old rules for upgrades. A leader of 0.11.0 hands the new field on, so the new rules apply from level 3. That it misreads nothing [was wrong](bugs/upgrade-clock-faults-end-closures.md), so they trust only the calendar until level 4 |
 
 ## What stays, and why
 

@@ -256,6 +256,29 @@ TEST(CalendarSteps, ThatArePastProlongNoClosureInABackup) {
   EXPECT_NEAR(snapshot::overrides_to_carry(manifest).overrides(0).about().expires_unix_ms(), kSetMs + 50'000, 5'000);
 }
 
+TEST(CalendarSteps, InAnUpgradeLeaveNoEarlierDateToALeaderOfTheLastRelease) {
+  snapshot::pb::Manifest manifest = with_an_old_closure();
+  manifest.set_version(snapshot::manifest_version(3));
+  publish(manifest, 0, 0h);
+  publish(manifest, 5, -2h);
+  EXPECT_EQ(manifest.overrides().overrides(0).about().expires_unix_ms(), kSetMs + 50'000);
+}
+
+// The cluster's time leaps two hours under a leader of the last release, and every calendar stays right.
+TEST(LeaptTime, InAnUpgradeEndsNoClosure) {
+  snapshot::pb::Manifest manifest = with_an_old_closure();
+  manifest.set_version(snapshot::manifest_version(3));
+  publish(manifest, 0, 0h);
+  manifest.mutable_timeline()->set_lead_ms(to_ms(-2h));
+  manifest.mutable_timeline()->set_noted_stamp_ms(kSetMs + to_ms(2h + 5s));
+  publish(manifest, 7200 + 10, -2h);
+  manifest.set_version(snapshot::kManifestVersion);
+  publish(manifest, 7200 + 45, -2h);
+  EXPECT_TRUE(snapshot::is_active(manifest.overrides().overrides(0)));
+  publish(manifest, 7200 + 55, -2h);
+  EXPECT_FALSE(snapshot::is_active(manifest.overrides().overrides(0)));
+}
+
 TEST(CalendarSteps, LeaveAClosureThatIsTakenOverUnderSlowClocksAtMostItsDuration) {
   snapshot::pb::Manifest manifest = with_an_old_closure();
   publish(manifest, 10, -1h);

@@ -14,6 +14,9 @@ constexpr int64_t kSpareMs = to_ms(24h);
 constexpr int kMostSpared = 100;
 // A longer time between two manifests may be a leap of all clocks, so it counts as downtime.
 constexpr int64_t kLongestRoundMs = to_ms(1min);
+// Below this feature level a node of release 0.11.0 may keep the cluster's time, which it lets one boot clock move. It
+// may also lead, and then ends overrides by their dates.
+constexpr FeatureLevel kSoundTimeLevel = 4;
 
 bool is_dated(const pb::Override& entry) { return entry.about().start_unix_ms() != 0; }
 
@@ -52,11 +55,20 @@ Stamp end_by_duration(const pb::Override& entry, Moment now) {
                        std::clamp<int64_t>(lifetime.lead_ms() - now.lead_ms(), 0, lifetime.down_ms()));
 }
 
-void bring_up_to_date(const pb::Timeline& before, int64_t resumed_ms, Moment now, pb::Override& entry) {
+// In an upgrade only the calendar can be believed, so all time counts as downtime, and no date moves earlier.
+void bring_up_to_date(const pb::Timeline& before, int64_t resumed_ms, Moment now, bool is_in_upgrade,
+                      pb::Override& entry) {
   // A backup by release 0.11.0 leaves out only the stamp.
   if (!entry.has_lifetime() || entry.end_stamp_ms() == 0) adopt(now, entry);
-  count_downtime(before, resumed_ms, *entry.mutable_lifetime());
-  const int64_t end_unix_ms = now.at(end_by_duration(entry, now)).unix_ms;
+  pb::Override::Lifetime& lifetime = *entry.mutable_lifetime();
+  const int64_t all_time_ms = lifetime.down_ms() + std::max<int64_t>(to_ms(now.stamp) - lifetime.counted_stamp_ms(), 0);
+  count_downtime(before, resumed_ms, lifetime);
+  int64_t end_unix_ms = now.at(end_by_duration(entry, now)).unix_ms;
+  if (is_in_upgrade) {
+    lifetime.set_down_ms(all_time_ms);
+    lifetime.set_counted_stamp_ms(to_ms(now.stamp));
+    end_unix_ms = std::max(now.at(end_by_duration(entry, now)).unix_ms, lifetime.first_end_unix_ms());
+  }
   if (!is_dated(entry) && std::abs(end_unix_ms - entry.about().expires_unix_ms()) > kLeastMoveMs)
     entry.mutable_about()->set_expires_unix_ms(end_unix_ms);
 }
@@ -105,7 +117,8 @@ void time_overrides(pb::Manifest& manifest, const pb::Timeline& before, Calendar
   int64_t resumed_ms = manifest.timeline().resumed_stamp_ms();
   if (to_ms(stamp) - std::max(resumed_ms, before.noted_stamp_ms()) > kLongestRoundMs) resumed_ms = to_ms(stamp);
   for (pb::Override& lapsed : std::exchange(*table.mutable_lapsed(), {})) {
-    bring_up_to_date(before, resumed_ms, now, lapsed);
+    // It would otherwise be kept for as long as an upgrade lasts.
+    bring_up_to_date(before, resumed_ms, now, /*is_in_upgrade=*/false, lapsed);
     if (has_ended(lapsed, calendar.latest_ms, now)) {
       *table.add_lapsed() = std::move(lapsed);
     } else {
@@ -114,7 +127,7 @@ void time_overrides(pb::Manifest& manifest, const pb::Timeline& before, Calendar
   }
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
-    bring_up_to_date(before, resumed_ms, now, entry);
+    bring_up_to_date(before, resumed_ms, now, level_of(manifest) < kSoundTimeLevel, entry);
     v1::Override& about = *entry.mutable_about();
     if (is_dated(entry))
       about.set_in_effect(about.start_unix_ms() <= (about.in_effect() ? calendar.latest_ms : calendar.earliest_ms));
