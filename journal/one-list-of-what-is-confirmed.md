@@ -25,7 +25,7 @@ The list also protects kinds that come later, such as the overrides that are kep
 
 A restore compares the blobs with the names. Backups that the old command has already spoiled still hold their overrides, so `--accept-data-loss` restores the rest.
 
-A backup keeps the earlier one if the cluster has no week or a newly damaged one, or has never drawn the version of an override in it. That catches the nightly backup of a cluster that was made anew by mistake. It misses such a cluster once that has an order of its own and the earlier backup has no week, as a backup names no cluster.
+A backup keeps the earlier one if the cluster has no week or a newly damaged one, or has never drawn the version of an override in it. That catches the nightly backup of a cluster that was made anew by mistake. In another cluster or era, [versions prove nothing](bugs/backup-drops-lost-closure.md), and it goes by names.
 
 ## Weeks after a fork
 

@@ -119,5 +119,21 @@ TEST(Backup, IsReplacedOnlyByOneThatHasLostNothing) {
   EXPECT_FALSE(may_follow([](pb::Manifest& later) { later.mutable_seals(0)->mutable_week()->mutable_damage(); }));
 }
 
+TEST(Backup, IsNotReplacedAfterASalvageThatLostAnOverrideWhateverIsOrderedThen) {
+  pb::Manifest earlier = manifest_with_a_week();
+  earlier.mutable_provenance()->mutable_era()->set_cluster(1);
+  for (pb::Override& entry : *earlier.mutable_overrides()->mutable_overrides())
+    entry.mutable_about()->set_expires_unix_ms(5000);
+  pb::Manifest later = earlier;
+  const auto may_follow = [&] { return check_may_replace(backup_of(earlier), backup_of(later)).has_value(); };
+  later.mutable_provenance()->mutable_era()->set_id(2);
+  EXPECT_TRUE(may_follow());
+  later.mutable_overrides()->clear_overrides();
+  later.mutable_overrides()->set_drawn(UINT64_MAX);
+  EXPECT_FALSE(may_follow());
+  later.mutable_provenance()->set_drawn_unix_ms(5000);
+  EXPECT_TRUE(may_follow());
+}
+
 }  // namespace
 }  // namespace kestrel::snapshot

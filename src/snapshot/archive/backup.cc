@@ -7,6 +7,7 @@
 #include "snapshot/overrides/lifetimes.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/weights/forecast.h"
+#include "store/era.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -41,6 +42,7 @@ bool has_learned(const pb::Week& week) { return week.generation() != 0 && !blobs
 pb::Backup backup_of(const pb::Manifest& manifest) {
   pb::Backup backup;
   backup.set_snapshot(manifest.id());
+  if (manifest.has_provenance()) *backup.mutable_provenance() = manifest.provenance();
   for (const Confirmed kind : kAllConfirmed) {
     switch (kind) {
       case Confirmed::kOverrides:
@@ -70,11 +72,15 @@ Result<> check_may_replace(const pb::Backup& earlier, const pb::Backup& later) {
     if (std::ranges::any_of(later.weeks(), is_damaged) && std::ranges::none_of(earlier.weeks(), is_damaged))
       return lacks("a part of the learned week");
   }
-  // Whatever ends an override leaves its version, or a higher one, behind in the table.
+  // Whatever ends an override leaves its version, or a higher one, behind in the table. But versions follow the clock,
+  // so after a salvage or in another cluster any later order has a higher one.
+  const bool may_have_lost = earlier.has_provenance() && later.has_provenance() &&
+                             store::Era::from(earlier.provenance().era()) != store::Era::from(later.provenance().era());
   const pb::OverrideTable& table = later.overrides();
   for (const pb::Override& entry : earlier.overrides().overrides()) {
-    const bool is_known = entry.version() <= std::max(table.drawn(), table.void_through()) ||
-                          find_override(table, entry.about().name()) != nullptr;
+    const bool may_have_ended = may_have_lost ? entry.about().expires_unix_ms() <= later.provenance().drawn_unix_ms()
+                                              : entry.version() <= std::max(table.drawn(), table.void_through());
+    const bool is_known = may_have_ended || find_override(table, entry.about().name()) != nullptr;
     if (is_active(entry) && !is_known) return lacks(fmt::format("the override '{}'", entry.about().name()));
   }
   return {};
