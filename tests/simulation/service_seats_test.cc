@@ -330,9 +330,7 @@ TEST_P(SeatStory, MembersThatLostTheirDisksHandOverWhileNoQueryNodeRuns) {
   settle();
   cluster.stop(former);
   for (Machine* node : query) node->start();
-  test::expect_known_bug("halt-members-set-without-query-nodes-never-serves", is_fresh_within(query[0], 3 * kSeat));
-  ServiceCluster::forget_voters(*cluster.members[0]);
-  EXPECT_TRUE(moves_on(query[0]));
+  EXPECT_TRUE(is_fresh_within(query[0], 20s));
 }
 
 TEST_P(SeatStory, AnOperatorsWordDoesNotCutShortSeatsThatExpire) {

@@ -11,8 +11,9 @@
 namespace kestrel::snapshot {
 
 // The lives that a node knows to be *gone*: they will never grant again. A life is gone if it says so as it leaves, if
-// its data folder proves that it has ended, or if an operator vouches for that. Silence is no reason, since the voter
-// may be granting beyond a cut. Nor is a drain, a change of members, or a new node at its URL.
+// its data folder proves that it has ended, or if an operator vouches for that. An ingest node's also is once another
+// counts in the store at its URL. Silence is no reason, since the voter may be granting beyond a cut. Nor is a drain, a
+// change of members, or a new query node at its URL.
 //
 // Notes ask after missing voters, and whoever knows or can prove that one is gone says so.
 class GoneVoters {

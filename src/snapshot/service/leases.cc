@@ -189,6 +189,11 @@ void Leases::add_left(uint64_t life, Instant now) {
   settle(now);
 }
 
+void Leases::add_gone(uint64_t life, Instant now) {
+  gone_voters_.add(life, now);
+  settle(now);
+}
+
 void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
   gone_voters_.miss(voters, now);
   settle(now);

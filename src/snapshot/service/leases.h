@@ -70,6 +70,8 @@ class Leases {
   void note_committed(const pb::Electorate& electorate, Instant now);
   // For a life whose end an operator vouches for, or for this node's own, which then grants no more.
   void add_left(uint64_t life, Instant now);
+  // For a life whose grants can no longer be part of a lease.
+  void add_gone(uint64_t life, Instant now);
   // Asks in its notes whether these voters are gone.
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL. The epochs must be renewed before each reply.
@@ -84,6 +86,7 @@ class Leases {
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
   bool is_query_node() const { return is_query_node_; }
+  bool is_member() const { return is_member_; }
   bool is_gone(const pb::Voter& voter) const { return gone_voters_.known_since(voter.life()).has_value(); }
   bool has_left(const pb::Voter& voter) const { return gone_voters_.has_left(voter.life()); }
   // Whether no lease rests on this former group of the electorate any more, or ever will.

@@ -243,7 +243,10 @@ void Switcher::look_around() {
   query_nodes_.forget_silent(now - kSilentAfter);
   contacts_.forget_old(now);
   std::erase_if(allowed_, [&](const auto& entry) { return entry.second.first < now - kSilentAfter; });
-  if (const SnapshotPtr newest = hooks_.committed(0)) leases_.note_committed(newest->manifest.electorate(), now);
+  if (const SnapshotPtr newest = hooks_.committed(0)) {
+    leases_.note_committed(newest->manifest.electorate(), now);
+    if (query_nodes_.empty()) note_superseded(newest->manifest.electorate());
+  }
   leases_.miss(silent_voters(), now);
   without_candidates_ = wanted_query_nodes({}).voters().empty() ? without_candidates_ + kRenewalPeriod : 0s;
 
@@ -261,6 +264,21 @@ void Switcher::look_around() {
   }
   send_notes(urls);
   hurry_if_out_of_date();
+}
+
+// A member speaks for earlier lives at its URL, as their grants make no lease any more (held_grants.h). With no query
+// node, no switch ends their groups. So that must be on record before it is removed, or they would be awaited for ever.
+void Switcher::note_superseded(const pb::Electorate& electorate) {
+  const pb::VoterGroup& members = current_group(electorate, false);
+  for (const pb::VoterGroup& group : electorate.former()) {
+    for (const pb::Voter& voter : group.voters()) {
+      if (group.of_query_nodes() || !is_silent(voter) || names(members, voter.life())) continue;
+      const pb::Voter* successor = contacts_.voter_at(voter.url());
+      if (successor == nullptr || (successor->life() == leases_.self().life() && !leases_.is_member())) continue;
+      if (names(members, successor->life()) && contacts_.answered_for(voter) >= scope_.now() - kSilentAfter)
+        leases_.add_gone(voter.life(), scope_.now());
+    }
+  }
 }
 
 // With no query node, no lease is needed, and all that matters is that no farewell is lost.

@@ -108,6 +108,7 @@ class Switcher {
   void tell_store_of(const pb::Note& note);
   void after_hearing();
   void look_around();
+  void note_superseded(const pb::Electorate& electorate);
   void hurry_if_out_of_date();
 
   // Like the hook, but it keeps a target for as long as staging takes.
