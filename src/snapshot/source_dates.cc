@@ -12,9 +12,12 @@ SourceDates SourceDates::of(const pb::Seal& seal) {
                     .complete = seal.complete_stamp_ms() != 0 ? stamp_from_ms(seal.complete_stamp_ms()) : made_at(seal),
                     .jam_age_ms = seal.places().jam_age_ms(),
                     .yielded = squares_in(seal.yielded_square_steps())};
-  for (const SquareFeed& place : places_of(seal))
+  const bool is_misdated = stamp_from_ms(seal.fixes_stamp_ms()) > dates.made + kMostAhead;
+  for (SquareFeed place : places_of(seal)) {
+    place.undated |= is_misdated;
     dates.probes.insert(dates.probes.end(),
                         {place.square, {place, stamp_from_ms(seal.fixes_stamp_ms() - place.lag_ms)}});
+  }
   for (const pb::VendorPlaces& vendor : seal.vendors())
     dates.vendors.push_back({vendor.vendor(), stamp_from_ms(vendor.stamp_ms()), squares_in(vendor.square_steps())});
   return dates;

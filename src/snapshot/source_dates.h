@@ -12,6 +12,9 @@
 
 namespace kestrel::snapshot {
 
+// Below feature level 3, a date further ahead than this is by a calendar from before a step back.
+constexpr Duration kMostAhead = 5s;
+
 struct SourceDates {
   struct Probes {
     // Its `lag_ms` has no meaning here, unless it says that the square has never had a time.

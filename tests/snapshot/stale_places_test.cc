@@ -3,6 +3,7 @@
 #include <random>
 
 #include "snapshot/places.h"
+#include "snapshot/source_dates.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -14,6 +15,18 @@ PlaceIndex index_of(const std::map<Square, int64_t>& lags_ms) {
   pb::Manifest manifest;
   set_places(places, *manifest.add_seals());
   return {manifest, std::array{std::optional{Instant{} + 24h}}};
+}
+
+// Taxis and motorbikes take their dates from the cars' seals in this way.
+TEST(SourceDates, FromBeforeAStepBackOfTheCalendarDateNoPlace) {
+  constexpr int64_t kHeardMs = 1'800'000'000'000;
+  for (const Duration made_later : {Duration{3s}, Duration{-200s}, Duration{-24h}}) {
+    pb::Seal seal;
+    seal.set_fixes_stamp_ms(kHeardMs);
+    seal.set_made_unix_ms(kHeardMs + to_ms(made_later));
+    set_places(std::array{SquareFeed{}}, seal);
+    EXPECT_EQ(SourceDates::of(seal).has_dated_probes(), made_later > 0s);
+  }
 }
 
 TEST(StalePlaces, TheOldestNearbyIsThatOfASearchOfAllAlsoInTheFarNorthAndOverTheAntimeridian) {

@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "snapshot/format.h"
+#include "snapshot/source_dates.h"
 
 namespace kestrel::snapshot {
 namespace {
 
 // Time for the leader's own announcement, which alone has the new ages.
 constexpr Duration kAnnounceWithin = 1s;
-// Below feature level 3, a date further ahead than this is by a calendar that no running node has seen.
-constexpr Duration kMostAhead = 5s;
 
 // Nothing shows how long ago a seal of an earlier run was made, and its successors keep its places undated.
 std::optional<Duration> age_of_fixes(const pb::Seal& seal, const Timeline& timeline, const Calendar::Now& now) {
