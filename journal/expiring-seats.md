@@ -52,7 +52,7 @@ Ingest voters do not expire, nor do groups from before the level rose. `kestrel 
 takes no names and cannot shorten a seat. `members salvage` does the same for the other ingest nodes.
 
 So snapshots stop if most old members are killed before `members set` has ended. A timeout alone would be wrong: an ingest voter grants whether or not it counts in the store, so
-beyond a cut those members could give leases for ever. Their grants would have to end 60 s after they last counted, from a new feature level on. That was weighed on paper, and is not built.
+beyond a cut those members could give leases for ever. Their grants would have to end 60 s after they last counted, from a new feature level on. That was [built in 0.11.1, and not kept](bugs/service-old-members-hold-up-snapshots.md).
 
 The proofs by process id, by port and by `kestrel up` are deleted. The farewell and the data folder stay, so that a restart or a power cut
 waits for no seat.

@@ -46,7 +46,7 @@ Each of these leaves the node, its peer and all who vouch in a state that a plai
 - A machine is rolled back whole, with an anchor on its second disk. `LostData.GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo` is the expected failure.
 - Only query nodes vouch, and they [have not seen what the volume lacks](bugs/default-restore-after-reboot-goes-unseen.md).
 
-One more could be closed, and is not. An anchor on another disk is synced five times a second, so it can [miss the last 0.2 s of batches](bugs/anchor-misses-last-batches.md) before a power cut. A sync before every vote would put [a second sync in series](anchor-and-eras.md#the-anchor) into each push.
+An anchor on another disk at first [missed the last 0.2 s of batches](bugs/anchor-misses-last-batches.md) before a power cut. It is now synced before every vote.
 
 ## Tests
 

@@ -13,3 +13,5 @@ Status: fixed. Found by a tester (a model) while testing 0.9.0.
 **Cost.** An old node that is killed and never comes back delays new features by 10 minutes, unless it is drained. An old node is still shut out by a longer cut, or by one in which the leader has restarted and hears an upgraded query node.
 
 `LevelKeeper.LeavesAnOldNodeAWayBackAfterALongCut` is the expected failure for the longer cut.
+
+**Why no fix can end that.** A node that is cut off sends what a dead one does. If the level waited for it without end, every old node that was lost in an upgrade would hold the new features back until an operator had drained it. Any limit shuts out a node that is away for longer.

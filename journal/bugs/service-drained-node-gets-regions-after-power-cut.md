@@ -14,7 +14,9 @@ itself in the same way.
 A node with no such file still kept its regions if the leader's disk opened after the first plan, which failed the test on crowded cores. The leader now heeds its own disk for every node that came to it with no region.
 
 **What stays.** Until such a disk opens, a node gets regions if it is no query node, has lost its folder, or was away when it was drained.
-`Drain.HoldsAfterAPowerCutWhileNoDiskHasOpened` is expected to fail.
+`Drain.HoldsAfterAPowerCutWhileNoDiskHasOpened` is expected to fail. It is a part of the known fault K41.
+A node that was away when it was drained has the same folder, and sends the same heartbeats, as one that was never drained. Only an ingest node's disk tells them apart. So a leader that gave it no region before one has opened could give none to any node.
+Loading regions is [most of a recovery](../restarts.md), which already misses its promise of 20 s at full size, and would then begin later. No snapshot is given out before a disk has opened, so the drained node answers no call in that time.
 
 **Test.** `Drains` in `ingest_disks_test.py`, and `Drain.HoldsAfterAPowerCutThoughTheLeadersDiskOpensAfterItsFirstPlan`.
 

@@ -11,3 +11,6 @@ Status: fixed in 0.11.1. Found by a tester (a model), with real processes.
 **Tests.** `LostImport.*`.
 
 **Cost.** A stop lasts one or two snapshots longer if a week was lost. Such an offer is made only from feature level 4, so in an upgrade the store stays stopped until that is finished or the loss is accepted.
+
+**The case's control.** It later failed with "the store does not stop", and the case was at fault. Its power cut only kills the nodes, so the [default anchor](../safe-default.md) in memory sees the restore, and the old disk never votes. The import was then kept in both its stories.
+With those anchors deleted and `--trust-disk`, the store forks and stops as the case expects, and the import came back in both. Each variant ran once.

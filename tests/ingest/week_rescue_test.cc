@@ -4,6 +4,7 @@
 #include "ingest/fork.h"
 #include "ingest/imports.h"
 #include "snapshot/format.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -125,6 +126,23 @@ TEST_P(LostImportInAnUpgrade, KeepsNoStoreStoppedAndComesBackAfterIt) {
   EXPECT_THAT(imports(), ElementsAre(1, 2, 3, 4));
   EXPECT_THAT(closures(), ElementsAre("bridge", "tunnel"));
   EXPECT_EQ(SimulatedCluster::store_status(returning)->left_behind, nullptr);
+}
+
+TEST_P(LostImportInAnUpgrade, ComesBackThoughItsOnlyHolderIsRemovedBeforeThat) {
+  begin_other_side();
+  returning.start();
+  world.run_for(30s);
+  store::pb::Members others;
+  for (const Machine* node : {&restored, &lagging}) others.add_urls(node->url());
+  ASSERT_TRUE(cluster.call(lagging, store::wire::kChangeMembers, others));
+  cluster.level = kOwnFeatureLevel;
+  for (const std::vector<Machine*>& role : {cluster.ingest, cluster.traffic}) {
+    for (Machine* machine : role) restart(*machine, 5s);
+  }
+  cluster.add_voting_query_node();
+  world.run_for(1min);
+  ASSERT_EQ(snapshot::level_of(cluster.newest()->manifest), kOwnFeatureLevel);
+  test::expect_known_bug("ledger-removed-node-keeps-lost-import", imports().contains(4));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostImportInAnUpgrade, testing::ValuesIn(simulation::seeds(2)));
