@@ -3,9 +3,9 @@
 import heapq
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import chain
+from itertools import chain, pairwise, starmap
 
 from kestrel_client import Client, Fix, Fleet, KestrelError, MatrixCall, NavigateCall, Point, Route
 
@@ -37,8 +37,8 @@ class Trip:
     # From the pickup to the drop-off, as first planned.
     planned_m: float
     has_rider: bool = False
-    # Since the rider got in.
-    fixes: list[Fix] = field(default_factory=list)
+    # All that have come since the rider got in, late ones too.
+    fixes: list[Point] = field(default_factory=list)
 
     @property
     def stops(self) -> list[Point]:
@@ -70,6 +70,19 @@ def metres_apart(one: Point, other: Point) -> float:
     return 111_200 * math.hypot((one.lon - other.lon) * math.cos(math.radians(one.lat)), one.lat - other.lat)
 
 
+def trace_of(fixes: Sequence[Point]) -> list[Fix]:
+    """Match needs a trace in the order of driving, which is the one that draws the shorter line.
+
+    That is the order of the times if fixes have come late. If the phone's clock was set, it is the order in which they
+    came, and the times are of no use.
+    """
+    as_come = list({(fix.unix_ms, fix.lon, fix.lat): fix for fix in fixes}.values())
+    by_time = sorted(as_come, key=lambda fix: fix.unix_ms or 0)
+    if sum(starmap(metres_apart, pairwise(as_come))) < sum(starmap(metres_apart, pairwise(by_time))):
+        return [{"unix_ms": 0, "lon": fix.lon, "lat": fix.lat} for fix in as_come]
+    return [{"unix_ms": fix.unix_ms or 0, "lon": fix.lon, "lat": fix.lat} for fix in by_time]
+
+
 class Dispatcher:
     """All state is here, and none is in Kestrel. So whatever a round fails to do, the next one does."""
 
@@ -81,7 +94,6 @@ class Dispatcher:
         self._client = client
         self._fleet = Fleet(client)
         self._unpriced: list[Trip] = []
-        self._doubted_ms: dict[str, float] = {}
 
     def rider_got_in(self, name: str) -> None:
         if trip := self.drivers[name].trip:
@@ -95,32 +107,25 @@ class Dispatcher:
 
     def run_round(self, fixes: Mapping[str, Point]) -> None:
         """Call it every 2 s, with the fixes that have come meanwhile. Each needs its `unix_ms`."""
-        fixes = {name: fix for name, fix in fixes.items() if self._is_news(name, fix)}
+        # One fix with no place would have a whole trace refused.
+        fixes = {name: fix for name, fix in fixes.items() if abs(fix.lon) <= 180 and abs(fix.lat) <= 90}
         for name, fix in fixes.items():
-            driver = self.drivers.setdefault(name, Driver(fix))
-            driver.fix = fix
-            if driver.trip and driver.trip.has_rider:
-                # A trace's times must rise, so any fixes that have turned out to be misdated go.
-                trace = driver.trip.fixes
-                while trace and trace[-1]["unix_ms"] > (fix.unix_ms or 0):
-                    trace.pop()
-                trace.append({"unix_ms": fix.unix_ms or 0, "lon": fix.lon, "lat": fix.lat})
-        for step in lambda: self._fleet.update(fixes), self._follow_trips, self._assign, self._start_trips, self._price:
+            trip = self.drivers.setdefault(name, Driver(fix)).trip
+            if trip and trip.has_rider:
+                trip.fixes.append(fix)
+        for step in lambda: self._place(fixes), self._follow_trips, self._assign, self._start_trips, self._price:
             try:
                 step()
             except KestrelError as failure:
                 log.warning("left for the next round: %s", failure)
 
-    def _is_news(self, name: str, fix: Point) -> bool:
-        """Phones send fixes late, twice or with no place, and one such fix would have a whole trace refused."""
-        if not (abs(fix.lon) <= 180 and abs(fix.lat) <= 90):
-            return False
-        fix_ms, last_ms = fix.unix_ms or 0, (self.drivers[name].fix.unix_ms or 0) if name in self.drivers else 0
-        # A second fix in order that is over a minute early shows a clock that was wrong or has been put back.
-        doubted_ms = self._doubted_ms.pop(name, math.inf)
-        if last_ms - fix_ms > 60_000 and fix_ms <= doubted_ms:
-            self._doubted_ms[name] = fix_ms
-        return fix_ms > last_ms or doubted_ms < fix_ms < last_ms - 60_000
+    def _place(self, fixes: Mapping[str, Point]) -> None:
+        try:
+            self._fleet.update(fixes)
+        finally:
+            # The fleet has each driver's newest fix, even if its call has failed.
+            for name in fixes:
+                self.drivers[name].fix = replace(self._fleet[name], hint="")
 
     def _follow_trips(self) -> None:
         trips = [(driver.fix, driver.trip) for driver in self.drivers.values() if driver.trip]
@@ -193,7 +198,7 @@ class Dispatcher:
         while self._unpriced:
             trip = self._unpriced[0]
             try:
-                trace = self._client.match(trip.fixes)
+                trace = self._client.match(trace_of(trip.fixes))
                 fare = Fare(trip.order, trace.distance, trace.confidence)
             except KestrelError as failure:
                 if failure.code not in ("not_found", "invalid_argument"):

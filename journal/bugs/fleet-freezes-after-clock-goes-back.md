@@ -1,6 +1,6 @@
 # A Fleet freezes a driver whose clock is put back
 
-Status: fixed. Found by a tester (a model), in a fix that was not yet released.
+Status: fixed. Found by a tester (a model), in a fix that was not yet released. The rule below [has since been replaced](t-clients-late-fixes-erase-dispatchers-fare.md).
 
 **Seen.** After a phone's clock went back by five minutes or more, every later fix was dropped until it had caught up.
 

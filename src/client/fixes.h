@@ -127,15 +127,6 @@ inline map::Pin asked_pin(const v1::Point& point, const map::SnapRule& rule, boo
   return pin;
 }
 
-// Clears the fields that a hint stands for. All others must be sent with the hint as they were.
-inline void clear_hinted_fields(v1::Point& point) {
-  point.clear_unix_ms();
-  point.clear_speed();
-  point.clear_accuracy();
-  point.clear_trail();
-  point.clear_previous_hint();
-}
-
 // Gives an empty memory what a point's `previous_hint` remembers. False if that is of no use, or the point has a trail.
 inline bool recall(const map::Map& map, const v1::Point& point, match::TrailMemory& memory) {
   return !point.previous_hint().empty() && point.trail().empty() && point.unix_ms() > 0 &&

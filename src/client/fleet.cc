@@ -2,31 +2,45 @@
 
 #include <utility>
 
-#include "client/fixes.h"
 #include "client/methods.h"
+#include "client/points.h"
 #include "map/placing/hints.h"
 
 namespace kestrel::client {
 
-// A fix that is over a minute older than the newest may come from a clock that was wrong or is put back. So the second
-// such fix in order is believed.
-bool Fleet::Driver::takes(int64_t fix_ms) {
-  if (fix_ms > 0 && fix_ms < newest_ms) {
-    if (newest_ms - fix_ms <= to_ms(1min)) return false;
-    if (fix_ms <= std::exchange(doubted_ms, fix_ms)) return false;
-  }
-  newest_ms = fix_ms;
-  doubted_ms = INT64_MAX;
+namespace {
+
+// A time that differs from the newest by more than this may be from a clock that has been set.
+constexpr int64_t kLeapMs = 60'000;
+// Late fixes with no prompt one between them are believed once they span this long.
+constexpr int64_t kLongestLateMs = 75'000;
+
+}  // namespace
+
+bool Fleet::Clock::takes(int64_t fix_ms) {
+  if (fix_ms > 0 && fix_ms < newest_ms_ && !was_put_back(fix_ms)) return false;
+  if (fix_ms != newest_ms_) before_leap_ms_ = fix_ms - newest_ms_ > kLeapMs ? newest_ms_ : INT64_MAX;
+  newest_ms_ = fix_ms;
+  doubted_ms_ = INT64_MAX;
   return true;
+}
+
+bool Fleet::Clock::was_put_back(int64_t fix_ms) {
+  if (newest_ms_ - fix_ms <= kLeapMs) return false;
+  doubted_ms_ = std::min(doubted_ms_, fix_ms);
+  // Two fixes that go on from before a lone leap outweigh it.
+  return fix_ms - doubted_ms_ >= kLongestLateMs || (before_leap_ms_ < doubted_ms_ && doubted_ms_ < fix_ms);
 }
 
 Result<> Fleet::update(const std::map<std::string, v1::Point>& fixes) {
   std::vector<std::pair<Driver*, const v1::Point*>> moved;
   for (const auto& [name, fix] : fixes) {
     Driver& driver = drivers_[name];
-    if (!driver.takes(fix.unix_ms())) continue;
+    if (!driver.clock.takes(std::max<int64_t>(fix.unix_ms(), 0))) continue;
     driver.point = fix;
-    clear_hinted_fields(driver.point);
+    // The hint stands for the earlier fixes. The time, speed and accuracy stay, as Navigate reads them.
+    driver.point.clear_trail();
+    driver.point.clear_previous_hint();
     if (fix.profile().empty() && profile_ != name_of(Profile::kCar)) driver.point.set_profile(profile_);
     moved.emplace_back(&driver, &fix);
   }

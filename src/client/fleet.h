@@ -23,15 +23,26 @@ class Fleet {
   void forget(const std::string& driver) { drivers_.erase(driver); }
 
  private:
-  struct Driver {
-    // Notes a fix's time, and gives false if the fix is late.
+  // Tells which of a driver's fixes are late, and which show that the phone's clock has been put back.
+  class Clock {
+   public:
+    // Notes a fix's time, which is 0 if it has none, and gives false if the fix is late.
     bool takes(int64_t fix_ms);
 
+   private:
+    bool was_put_back(int64_t fix_ms);
+
+    int64_t newest_ms_ = 0;
+    // If the newest fix has leapt ahead and none has followed it yet, the time before it.
+    int64_t before_leap_ms_ = INT64_MAX;
+    // The earliest of the far older fixes that have come since the newest.
+    int64_t doubted_ms_ = INT64_MAX;
+  };
+  struct Driver {
     v1::Point point;
     // The newest whole hint. It outlasts a fix that was off the map or whose call failed.
     std::string hint;
-    int64_t newest_ms = 0;
-    int64_t doubted_ms = INT64_MAX;
+    Clock clock;
   };
 
   Client& client_;

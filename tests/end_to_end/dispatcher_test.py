@@ -61,6 +61,21 @@ class Dispatcher(ClusterTest):
         self.assertGreater(desk.fares[0].confidence, 0)
         self.assertAlmostEqual(desk.fares[0].metres, way.distance, delta=way.distance / 5)
 
+    def test_nor_do_early_fixes_that_come_again_or_a_clock_that_is_put_back(self):
+        _, fixes, way = self.start(orders=1)
+        half = len(fixes) // 2
+        put_back = [replace(fix, unix_ms=fix.unix_ms - 20_000 * half) for fix in fixes[half:]]
+        for sent in [*fixes[:-1], *fixes[1:3], fixes[-1]], [*fixes[:-1], *fixes], [*fixes[:half], *put_back]:
+            desk, _, _ = self.start(orders=1)
+            desk.run_round({"ana": fixes[0]})
+            desk.rider_got_in("ana")
+            for fix in sent:
+                desk.run_round({"ana": fix})
+            desk.rider_got_out("ana")
+            desk.run_round({})
+            self.assertGreater(desk.fares[0].confidence, 0)
+            self.assertAlmostEqual(desk.fares[0].metres, way.distance, delta=way.distance / 20)
+
     def test_a_trip_with_no_trace_is_charged_its_whole_plan_though_it_got_a_new_route(self):
         desk, fixes, _ = self.start(orders=1)
         desk.run_round({"ana": fixes[0]})

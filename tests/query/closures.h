@@ -108,4 +108,13 @@ inline v1::Point point_on(const map::Map& map, map::Position position, bool with
   return point;
 }
 
+// Clears the fields that a hint stands for.
+inline void clear_hinted_fields(v1::Point& point) {
+  point.clear_unix_ms();
+  point.clear_speed();
+  point.clear_accuracy();
+  point.clear_trail();
+  point.clear_previous_hint();
+}
+
 }  // namespace kestrel::query

@@ -7,6 +7,7 @@
 #include "map/placing/digits.h"
 #include "match/drawn_drives.h"
 #include "overlay/all_costs.h"
+#include "query/closures.h"
 #include "query/matrix/matrix_job.h"
 #include "query/place/place_job.h"
 #include "query/route/route_job.h"
@@ -146,7 +147,7 @@ TEST_F(PreviousHint, MayStayBesideTheNewHintWhateverElseIsLeftOut) {
 TEST_F(PreviousHint, AndItsHintOutlastTheUpgradeFromTheSixthRule) {
   v1::Point driver = places_.chained(car_.fixes);
   driver.set_hint(places_.of(driver, map::kSixthSnapRule).hint());
-  client::clear_hinted_fields(driver);
+  clear_hinted_fields(driver);
   EXPECT_TRUE(is_followed(driver));
 }
 

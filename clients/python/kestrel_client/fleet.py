@@ -11,27 +11,36 @@ from .client import Client
 from .sizes import MAX_QUICK_PLACINGS
 
 
-def _without_hinted_fields(fix: Point) -> Point:
-    """Drops the fields that a hint stands for. All others must be sent with the hint as they were."""
-    return replace(fix, unix_ms=None, speed=None, accuracy=None, trail=(), previous_hint="")
+# A time that differs from the newest by more than this may be from a clock that has been set.
+_LEAP_MS = 60_000
+# Late fixes with no prompt one between them are believed once they span this long.
+_LONGEST_LATE_MS = 75_000
 
 
 class _Clock:
-    """Tells which of a driver's fixes are late. It follows a clock that is put back from the second fix on."""
+    """Tells which of a driver's fixes are late, and which show that the phone's clock has been put back."""
 
     def __init__(self) -> None:
         self._newest_ms = 0.0
+        # If the newest fix has leapt ahead and none has followed it yet, the time before it.
+        self._before_leap_ms = math.inf
+        # The earliest of the far older fixes that have come since the newest.
         self._doubted_ms = math.inf
 
-    def takes(self, fix_ms: float | None) -> bool:
-        if fix_ms and fix_ms < self._newest_ms:
-            if self._newest_ms - fix_ms <= 60_000:
-                return False
-            if fix_ms <= self._doubted_ms:
-                self._doubted_ms = fix_ms
-                return False
-        self._newest_ms, self._doubted_ms = fix_ms or 0, math.inf
+    def takes(self, fix_ms: float) -> bool:
+        if 0 < fix_ms < self._newest_ms and not self._was_put_back(fix_ms):
+            return False
+        if fix_ms != self._newest_ms:
+            self._before_leap_ms = self._newest_ms if fix_ms > self._newest_ms + _LEAP_MS else math.inf
+        self._newest_ms, self._doubted_ms = fix_ms, math.inf
         return True
+
+    def _was_put_back(self, fix_ms: float) -> bool:
+        if self._newest_ms - fix_ms <= _LEAP_MS:
+            return False
+        self._doubted_ms = min(self._doubted_ms, fix_ms)
+        # Two fixes that go on from before a lone leap outweigh it.
+        return fix_ms - self._doubted_ms >= _LONGEST_LATE_MS or self._before_leap_ms < self._doubted_ms < fix_ms
 
 
 class Fleet:
@@ -50,10 +59,12 @@ class Fleet:
 
         If a call fails, the drivers still have their new fixes, which are placed as lone points.
         """
-        drivers = [driver for driver, fix in fixes.items() if self._clocks[driver].takes(fix.unix_ms)]
+        drivers = [driver for driver, fix in fixes.items() if self._clocks[driver].takes(max(fix.unix_ms or 0, 0))]
         for driver in drivers:
             fix = fixes[driver]
-            self._points[driver] = replace(_without_hinted_fields(fix), profile=fix.profile or on_wire(self._profile))
+            profile = fix.profile or on_wire(self._profile)
+            # The hint stands for the earlier fixes. The time, speed and accuracy stay, as Navigate reads them.
+            self._points[driver] = replace(fix, trail=(), previous_hint="", profile=profile)
         for first in range(0, len(drivers), MAX_QUICK_PLACINGS):
             part = drivers[first : first + MAX_QUICK_PLACINGS]
             # The last three are for the calls that the point goes into, and Place refuses them.
