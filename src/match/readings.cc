@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <unordered_set>
+#include <set>
 
 #include "match/tidy.h"
 #include "match/vec.h"
@@ -117,14 +117,19 @@ double long_step_of(std::span<const Reading> readings) {
 }  // namespace
 
 std::vector<uint32_t> distinct_among(std::span<const Fix> fixes) {
-  const bool is_timed = !fixes.empty() && fixes.back().unix_ms > fixes.front().unix_ms;
+  const bool is_timed = std::ranges::adjacent_find(fixes, std::not_equal_to{}, &Fix::unix_ms) != fixes.end();
+  const auto key_of = [&](uint32_t at) {
+    return std::pair{fixes[at].unix_ms, std::bit_cast<uint64_t>(fixes[at].place)};
+  };
   std::vector<uint32_t> distinct;
-  std::unordered_set<uint64_t> places_at_this_time;
+  // It is filled only once a time has failed to rise.
+  std::set<std::pair<int64_t, uint64_t>> seen;
   for (uint32_t at = 0; at < fixes.size(); ++at) {
-    const bool shares_time = at > 0 && fixes[at].unix_ms == fixes[at - 1].unix_ms;
-    if (!shares_time || !is_timed) places_at_this_time = {};
-    if (shares_time) places_at_this_time.insert(std::bit_cast<uint64_t>(fixes[at - 1].place));
-    if (!places_at_this_time.contains(std::bit_cast<uint64_t>(fixes[at].place))) distinct.push_back(at);
+    if (at > 0 && fixes[at].unix_ms <= fixes[distinct.back()].unix_ms) {
+      for (size_t next = seen.size(); is_timed && next < distinct.size(); ++next) seen.insert(key_of(distinct[next]));
+      if (key_of(at) == key_of(distinct.back()) || seen.contains(key_of(at))) continue;
+    }
+    distinct.push_back(at);
   }
   return distinct;
 }

@@ -1,7 +1,10 @@
 #include "match/trip.h"
 
+#include <numeric>
+
 #include "map/geometry.h"
 #include "match/explanation.h"
+#include "match/tidy.h"
 #include "match/workspace.h"
 
 namespace kestrel::match {
@@ -367,8 +370,16 @@ map::Path Trip::path_to(size_t mark) const {
 
 Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads,
                         const map::SnapRule& rule) {
+  std::vector<uint32_t> indexes(fixes.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (rule.version >= 7) indexes = distinct_among(fixes);
+  const auto fall =
+      std::ranges::adjacent_find(indexes, std::greater{}, [&](uint32_t at) { return in_ms(fixes[at].unix_ms); });
+  if (fall != indexes.end()) {
+    return error(Code::kInvalidArgument, "fixes[{}]: unixMs {} is below that of the fix before; give the oldest first",
+                 fall[1], fixes[fall[1]].unix_ms);
+  }
   if (rule.version < 7) return trip_of(map, Readings{fixes}, keeps_to_roads);
-  const std::vector<uint32_t> indexes = distinct_among(fixes);
   std::vector<Fix> distinct;
   distinct.reserve(indexes.size());
   for (const uint32_t index : indexes) distinct.push_back(fixes[index]);

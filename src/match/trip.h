@@ -57,7 +57,7 @@ struct Trip {
   float confidence = 0;
 };
 
-// The fixes' times must not fall, or must all be 0 if they are not known. Fails with `invalid_argument` if the search
+// The fixes' times must all be 0 if they are not known. Fails with `invalid_argument` if they fall, or if the search
 // grows too large. Where the map lacks the road that was driven, one that `keeps_to_roads` drives round and does not
 // jump. From version 7 of the rule, a fix that is sent again changes nothing, and a drive that is too fast for its
 // vehicle has no confidence.

@@ -108,9 +108,7 @@ Result<> check_fix(const v1::Fix& fix, const v1::Fix& before) {
     return error(Code::kInvalidArgument,
                  "unixMs {}: times must all be in milliseconds since 1970, or all in seconds, µs or ns", fix.unix_ms());
   }
-  if (ms >= before_ms) return {};
-  return error(Code::kInvalidArgument, "unixMs {} is below that of the fix before; give the oldest first",
-               fix.unix_ms());
+  return {};
 }
 
 }  // namespace

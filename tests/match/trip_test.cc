@@ -192,6 +192,19 @@ TEST_F(Fare, IsTheSameWhicheverFixesAreSentTwice) {
   }
 }
 
+TEST_F(Fare, IsTheSameIfABatchIsSentAgainButIsRefusedIfNewFixesAreOutOfOrder) {
+  std::vector<Fix> once;
+  for (const Metres place : places_) once.push_back({15'000 * std::ssize(once), plane_.to_coordinate(place)});
+  for (const auto& [first, end] : {std::pair<ptrdiff_t, ptrdiff_t>{12, 15}, {0, std::ssize(once)}}) {
+    std::vector<Fix> twice = once;
+    twice.insert(twice.begin() + end, once.begin() + first, once.begin() + end);
+    EXPECT_EQ(value_or_fail(match_trip(map_, twice)).length_cm(), value_or_fail(match_trip(map_, once)).length_cm());
+    EXPECT_FALSE(match_trip(map_, twice, false, map::kSixthSnapRule));
+    ++twice[end].unix_ms;
+    EXPECT_FALSE(match_trip(map_, twice));
+  }
+}
+
 TEST_F(Fare, LeavesOutSeveralStraysWithTimesOrWithout) {
   const std::vector<Metres> driven = places_;
   for (const std::vector<int>& strays : {std::vector{20, 21}, {20, 22}, {20, 21, 22}}) {
