@@ -257,6 +257,30 @@ TEST(Progress, AStrayThatIsSentTwiceInQuickSuccessionIsOneFix) {
   }
 }
 
+TEST(Progress, LateFixesMoveNobodyAndAClockThatIsPutBackIsFollowed) {
+  const test::Town town{"A---------B---------C---------D---------E"};
+  Closures open{town.map(), {}};
+  const v1::Point start = point_on(town.map(), town.position("AB", 0.1), true);
+  const v1::RouteRequest asked = asking_for({start, point_on(town.map(), town.position("DE", 0.9), true)});
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  client::Journey journey = journey_on(town.map(), asked, route);
+  // Both arguments count steps of 4 s and 40 m.
+  const auto metres_driven = [&](int place, int time) {
+    v1::Point position;
+    const Coordinate at = Plane{client::place_of(start)}.to_coordinate({40.0 * place, 0});
+    client::write_fix({kSetsOffMs + int64_t{4000} * time, at, 90, 10, 5}, position);
+    const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+    journey.take(reply);
+    EXPECT_FALSE(reply.change_route()) << place;
+    EXPECT_NEAR(reply.best().distance_m(), reply.current().distance_m(), 2) << place;
+    return route.distance_m() - reply.current().distance_m();
+  };
+  for (int fix = 1; fix <= 20; ++fix) metres_driven(fix, fix);
+  for (const int late : {18, 8, 9, 10, 15}) EXPECT_NEAR(metres_driven(late, late), 800, 2) << late;
+  EXPECT_NEAR(metres_driven(21, 21), 840, 2);
+  for (int fix = 22; fix <= 25; ++fix) EXPECT_NEAR(metres_driven(fix, fix - 900), 40 * fix, 2);
+}
+
 TEST(Progress, AStrayThatIsSentThreeTimesIsWhereTheCarStands) {
   const test::Town town{"A---------------------------------------B"};
   Closures open{town.map(), {}};

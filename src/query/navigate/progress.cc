@@ -14,6 +14,10 @@ namespace {
 constexpr double kUnderWayM = 100;
 // Earlier fixes of a trail cost time, and hardly change where the last one is put.
 constexpr ptrdiff_t kMostFixes = 5;
+// A fix with an earlier time than the last is late, unless it puts the driver up to this far on. If such fixes go on
+// for this long by their own times, the phone's clock has been put back.
+constexpr double kLongestStepM = 200;
+constexpr int64_t kLongestLateMs = 30'000;
 
 Coordinate coordinate_of(const pb::Token::Spot& spot) { return {spot.x(), spot.y()}; }
 
@@ -82,14 +86,16 @@ class Follower {
     const bool repeats_stray = has_level_4() && repeats_last_fix_ && !state.on_route.empty() &&
                                state.on_route.front().held_s > 0 && fixes_.back().unix_ms > last_fix_->unix_ms;
     const bool may_stand = repeats_stray && count_repeat();
-    const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_ || may_stand;
+    is_late_ = knows_place && note_if_late(line, state);
+    const bool has_news =
+        !is_late_ && (!knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_ || may_stand);
     const bool may_be_early = !knows_place || (fixes_.size() > 1 && state.last_fix->unix_ms == 0);
     RouteFilter filter{line, course_, std::move(state), may_be_early, has_level_4()};
     if (has_news) {
       for (const match::Fix& fix : std::span{fixes_}.first(fixes_.size() - 1)) filter.step(fix);
       filter.step(fixes_.back(), starts(line, knows_place));
-      filter.weigh_signs();
     }
+    if (has_news || is_late_) filter.weigh_signs();
     progress_.is_remembered = knows_place;
     report(filter);
     remember(line, filter, has_news);
@@ -98,6 +104,24 @@ class Follower {
 
  private:
   bool has_level_4() const { return ground_.rule.version >= 7; }
+
+  // Returns whether the position is from before the token's fix, and so says nothing of where the driver is now.
+  bool note_if_late(const RouteLine& line, const RouteFilter::State& state) {
+    const int64_t fix_ms = fixes_.back().unix_ms, noted_ms = remembered_->token.late_unix_ms();
+    if (!has_level_4() || !state.is_followed || fixes_.size() > 1 || position_.unix_ms() <= 0 || fix_ms == 0 ||
+        fix_ms >= last_fix_->unix_ms || repeats_last_fix_)
+      return false;
+    const int64_t first_ms = noted_ms > 0 ? std::min(noted_ms, fix_ms) : fix_ms;
+    if (fix_ms - first_ms >= kLongestLateMs) return false;
+    RouteFilter trial{line, course_, state, false, true};
+    const Hypothesis* const before = trial.driver();
+    const double from_m = before != nullptr ? before->spot.along_m : INFINITY;
+    trial.step(fixes_.back());
+    const Hypothesis* const after = trial.driver();
+    if (after != nullptr && after->spot.along_m > from_m && after->spot.along_m <= from_m + kLongestStepM) return false;
+    progress_.token.set_late_unix_ms(first_ms);
+    return true;
+  }
 
   // A phone that has no new place repeats a stray too. But a stray does not come again and again, so a car may stand
   // there. The first repeat is therefore only noted, and counts together with the second. Returns whether this counts.
@@ -254,7 +278,7 @@ class Follower {
         ends_before(*leg, &course_.segments[rival.index]) ? progress_.remainder : left_at(rival);
     progress_.later_legs.assign(leg + 1, course_.legs.end());
     progress_.dropped_stops = course_.next - (leg - course_.legs.begin());
-    progress_.is_fix_a_stray = driver->held_s > 0;
+    progress_.is_fix_a_stray = is_late_ || driver->held_s > 0;
     progress_.is_followed = (progress_.is_remembered || fixes_.size() > 1) &&
                             (driver->spot.index > 0 || driver->reached_m > kOnRouteWithinM);
     progress_.is_on_way_out = course_.is_as_planned && remembered_->token.has_after_way_out() &&
@@ -311,6 +335,7 @@ class Follower {
   // The token's.
   std::optional<match::Fix> last_fix_;
   bool repeats_last_fix_ = false;
+  bool is_late_ = false;
   bool has_lost_places_ = false;
   Progress progress_;
 };
