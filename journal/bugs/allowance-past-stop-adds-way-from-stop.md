@@ -8,4 +8,7 @@ Status: open. Found by a developer's random test.
 
 **Why it is open.** A start with both positions would reach every search and every reader of `positions`, and was not tried. It would also have a driver who stands at the drop-off make that stop only on the way back.
 
+[Making the stop at once](t-clients-driver-at-junction-stop-circles-first.md) does not end it, as the trip still starts at the stop. It would end if the car left the stop from its own fix, which is wrong by as much whenever it is the fix that errs.
+That rule adds one case beyond the bound: the trip no longer gets through a private road by making its stop in there on a later pass.
+
 **Test.** `Pairs.TheAllowancePastAStopCostsNoTripMoreThanTheWayFromThatStop` demands the bound, and expects the stricter rule to fail.

@@ -18,4 +18,6 @@ Status: fixed. Found by CI, which refused the second stage's work for it. The fa
 **Fix.** The oracle has those four rules, each as the manual words it. It is stricter in one way: a waypoint before the junction must be on a way that leads straight on into the driver's, where any segment of the driver's road had passed.
 After that, 1 of 72,678 points of near routes was called wrong, whose waypoint had been moved, and the oracle now follows that move. None was of 57,600 round closed roads, nor of 160,480 in the sampler's own mix.
 
+The second of those rules was [a bug of the product](t-clients-driver-at-junction-stop-circles-first.md), and is gone from both.
+
 **Tests.** Five in `tests/promises/oracles_test.py`, each with answers that must still be called wrong.

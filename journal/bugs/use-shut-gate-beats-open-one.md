@@ -1,6 +1,6 @@
 # Cars were sent through a shut gate although another entrance was open
 
-Status: partly fixed. No fix can end the rest and keep the documented formula, as [the last section](#why-no-fix-can-end-it) shows. A route lists the shut ways that it enters.
+Status: partly fixed. No fix can end the rest and keep the documented formula, as [the last section](#why-no-fix-can-end-it) shows. A route lists the shut ways that it enters, and a matrix the points whose trips may.
 
 **Seen.** Where every entrance to some streets had hours, trips took the nearest, shut or not.
 
@@ -126,5 +126,12 @@ A matrix has no paths, and a route for each pair would cost a matching call over
 One was tried: take only the pairs with an end in a zone, or on a road that has an arrival copy. On 300 towns of `tests/query/troubled_town.h`, 36,828 of 138,111 routes had `shutWays`, most of them rightly.
 The test missed 390 of those, in 74 towns, so it was not built on.
 
-A sound test would start from the turns. For each shut turn that the barriers allow, it would find the few streets that lie behind the turn or before it, once for each plan, and route only the pairs with an end there.
-That has not been built, and neither has a search on open roads first.
+The test that is built starts from the turns (`query/staging/shut_places.h`). For each shut turn that the barriers allow, it floods the streets behind the turn and those before it in step, until one side is exhausted.
+Only a trip that ends behind it, or starts before it, can then make that turn. If both sides have over 2,000 segments, any pair whose time allows a way past the turn may make it. The first call under each snapshot and metric does that survey, and a map with no timed rules skips it.
+
+From feature level 4 on, a matrix lists those points in `byShutWays`. It makes no routes, so it lists too many. On 100 troubled towns, 1,603 pairs passed a shut way and all had a listed point, as did 1,062 of the other 5,327 (`Pairs.AMatrixListsAnEndOfEachPairThatPassesAShutWay`).
+A `Route` now has its `shutWays` whatever it asks for, and gives up its shortcut without segments only where the survey says that it may pass one.
+
+A node surveys only the regions whose roads it has, since fetching the others would take the whole map. So where nodes share a map, a shut way in another node's region is not listed in a matrix, nor in a route of two points without positions. An isochrone and OSRM's replies have no such mark.
+
+The search on open roads first has still not been built. It breaks the documented formula whatever its details, as the table above shows.

@@ -6,10 +6,10 @@ import sys
 import time
 import unittest
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from harness import KESTREL, PATIENCE_S, ClusterTest, post
-from known_bug import expect_known_bug
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from kestrel_client import Client, Fleet, KestrelError, Point  # noqa: E402
@@ -155,13 +155,17 @@ class Place(ClusterTest):
     def test_both_fleets_ignore_a_late_fix_but_follow_a_clock_that_goes_back(self):
         drive, future = self.drives[0], {**self.drives[0][0], "unixMs": 4_000_000_000_000}
         old, before_a_step = ({**drive[0], "unixMs": START_MS + ms} for ms in (-(10**6), 10**6))
-        for fixes in [*drive, drive[-2]], [*drive, old], [future, *drive], [before_a_step, *drive]:
+        resent = [old, {**old, "unixMs": old["unixMs"] + 4000}]
+        put_back = [{**at, "unixMs": old["unixMs"] + ms} for at, ms in ((drive[0], 0), (drive[-1], 75_000))]
+        late = [*drive, drive[-2]], [*drive, old], [*drive, *resent], [{**drive[-1], "unixMs": -1}]
+        for fixes in *late, [future, *drive], [before_a_step, *drive], [*drive[:-1], *put_back]:
             fleet = Fleet(self.client)
             for at in fixes:
                 fleet.update({"driver": Point(at["lon"], at["lat"], unix_ms=at["unixMs"])})
             words = [Path(KESTREL).with_name("library_call"), self.url, "Fleet", json.dumps({"points": fixes})]
             of_library = json.loads(subprocess.check_output(words))
             self.assertEqual([fleet["driver"].lon, of_library["lon"]], [drive[-1]["lon"]] * 2)
+            self.assertEqual(fleet["driver"].unix_ms, int(of_library["unixMs"]))
 
     def test_a_fleet_keeps_every_field_that_a_hint_does_not_stand_for(self):
         fleet, hint = Fleet(self.client), ""
@@ -170,6 +174,7 @@ class Place(ClusterTest):
             fleet.update({"driver": fix})
             hint = self.client.place(replace(fix, previous_hint=hint)).hints[0]
         self.assertEqual(self.client.place(fleet["driver"]).hints, [hint.partition("~")[0]])
+        self.assertEqual(replace(fleet["driver"], hint=""), fix)
 
     def test_a_fleet_of_bicycles_is_timed_as_bicycles_or_refused(self):
         at, pickup = self.drives[0][0], (self.middles[0]["lon"], self.middles[0]["lat"])
@@ -183,12 +188,15 @@ class Place(ClusterTest):
         self.assertNotEqual(car, right)
         self.assertRaises(KestrelError, self.client.route, [fleet["plain"], pickup])
 
-    def test_a_driver_whose_fix_is_hours_old_should_be_marked(self):
-        def reply_for(age_s):
-            driver = self.middles[0] | {"unixMs": int((time.time() - age_s) * 1000)}
-            return self.call("Matrix", {"sources": [driver], "targets": self.middles[:1]})
-
-        expect_known_bug("old-fix-is-ranked-unmarked", reply_for(3 * 3600).keys() != reply_for(0).keys())
+    def test_a_driver_whose_fix_is_hours_old_is_listed(self):
+        lon, lat = self.middles[0].values()
+        now, old = (Point(lon, lat, unix_ms=(time.time() - age_s) * 1000) for age_s in (0, 3 * 3600))
+        fleet = Fleet(self.client)
+        fleet.update({"old": old})
+        drivers = [now, old, Point(lon, lat), fleet["old"], replace(old, profile="bicycle")]
+        for depart in None, datetime.now(timezone.utc) + timedelta(hours=1):
+            listed = self.client.matrix(drivers, (lon, lat), depart=depart).old_fixes
+            self.assertEqual(list(listed), [("source", 1), ("source", 3), ("source", 4)])
 
 
 if __name__ == "__main__":

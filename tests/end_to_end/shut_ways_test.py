@@ -1,4 +1,4 @@
-"""A route says when it passes a shut gate, which it does to reach a pickup behind one."""
+"""A route or a matrix says when it passes a shut gate, which it does to reach a pickup behind one."""
 
 import time
 import unittest
@@ -40,6 +40,10 @@ class ShutWays(ClusterTest):
                 for route in self.call("Route", trip), result["route"]:
                     self.assertAlmostEqual(route["distanceM"], end_m - 100, delta=2)
                     self.assertEqual(route.get("shutWays", []), shut, trip)
+                self.assertEqual(self.call("Route", trip | {"withPositions": False}).get("shutWays", []), shut, trip)
+                source, target = trip.pop("points")
+                listed = self.call("Matrix", trip | {"sources": [source], "targets": [target]}).get("byShutWays")
+                self.assertEqual(bool(listed), bool(shut), trip)
 
 
 if __name__ == "__main__":

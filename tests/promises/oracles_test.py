@@ -124,10 +124,10 @@ def position_of(place):
     return {"segment": place.segment, "offset": round(place.share * LAST_OFFSET)}
 
 
-def start_faults(roads, start, stop, arrival, barred=()):
-    """Of a route whose driver is on these roads. Its first stop is at `stop`, and its first leg ends at `arrival`."""
+def start_faults(roads, start, stop, barred=()):
+    """Of a route whose driver is on these roads. Its first leg ends at `stop`."""
     snap = Snap({}, False, {"positions": [position_of(start)]}, False).take_scores(roads)
-    snap.stop = Snap({}, True, {"positions": [position_of(arrival)]}, False).take_scores([stop])
+    snap.stop = position_of(stop)
     return snap.faults(set(barred))
 
 
@@ -207,21 +207,21 @@ class RuleTest(unittest.TestCase):
         driver = FORWARD._replace(share=0.5)
         for start, stop, found in (0.3, 0.3, []), (0.3, 0.35, [WRONG]), (0.2, 0.2, [WRONG]), (0.6, 0.6, [WRONG]):
             start, stop = (FORWARD._replace(share=share) for share in (start, stop))
-            self.assertEqual(start_faults([driver], start, stop, stop), found)
+            self.assertEqual(start_faults([driver], start, stop), found)
 
     def test_that_stop_may_be_before_the_last_junction_only_on_a_way_that_leads_straight_on(self):
         roads = [FORWARD._replace(share=0.1, ways_behind=[(7, 50)]), BACKWARD._replace(score_m=50)]
         for segment, share, found in (7, 0.8, []), (7, 0.7, [WRONG]), (BACKWARD.segment, 0.95, [WRONG]):
             stop = FORWARD._replace(segment=segment, share=share)
-            self.assertEqual(start_faults(roads, stop, stop, stop), found)
+            self.assertEqual(start_faults(roads, stop, stop), found)
 
-    def test_that_stop_may_be_made_on_a_later_pass(self):
-        self.assertEqual(start_faults([FORWARD._replace(share=0.3)], FORWARD, FORWARD, BACKWARD), [])
+    def test_that_stop_may_not_be_made_on_a_later_pass(self):
+        self.assertEqual(start_faults([FORWARD._replace(share=0.3)], FORWARD, BACKWARD), [WRONG])
 
     def test_that_stop_may_be_behind_a_driver_who_has_turned_round_only_on_a_closed_road(self):
         driver, stop = FORWARD._replace(joined=[(BACKWARD.segment, 0.8, 100, [])]), BACKWARD._replace(share=0.6)
-        self.assertEqual(start_faults([driver], stop, stop, stop, barred=[driver.segment]), [])
-        self.assertEqual(start_faults([driver], stop, stop, stop), [WRONG])
+        self.assertEqual(start_faults([driver], stop, stop, barred=[driver.segment]), [])
+        self.assertEqual(start_faults([driver], stop, stop), [WRONG])
 
     def test_a_pickup_is_moved_to_an_open_road_and_past_none(self):
         for segment, nearer, found in [

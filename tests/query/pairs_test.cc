@@ -163,7 +163,7 @@ TEST(Pairs, ADriverWhoStandsJustPastAStopIsAtThatStop) {
       const map::Snap own = outside_gates(town.map, closures.conditions().barriers, formula.own_place(stop));
 
       v1::Point hinted = driver;
-      client::clear_hinted_fields(hinted);
+      clear_hinted_fields(hinted);
       hinted.set_hint(placed.hint());
       const Result<v1::RouteResponse> route = closures.route({driver, stop, pickup}, 0, true);
       const Result<v1::RouteResponse> to_stop = closures.route({driver, stop});
@@ -187,13 +187,83 @@ TEST(Pairs, ADriverWhoStandsJustPastAStopIsAtThatStop) {
         const Positions pickups = positions_in(closures.matrix(pair_of(driver, pickup)).target_positions(0));
         if (const int64_t on_ms = formula.ms({*at}, pickups); on_ms >= 0) {
           ASSERT_LE(value_or_fail(route).duration_ms(), on_ms) << "trial " << trial;
-          // It may still be quicker to make the stop at a later pass, as that lets a car out of a zone.
-          ASSERT_TRUE(route->legs(0).distance_m() <= 24 || route->duration_ms() < on_ms) << "trial " << trial;
+          ASSERT_LE(route->legs(0).distance_m(), 24) << "trial " << trial;
         }
       }
     }
   });
   EXPECT_GT(just_past, 100);
+}
+
+// Many stops are at junctions, where a later pass would spare the car a turn.
+TEST(Pairs, ADriverWhoStartsAtAStopMakesItAtOnce) {
+  int at_stop = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    for (int trial = 0; trial < 60; ++trial) {
+      const map::Position place = trial % 2 == 0 ? town.any_position() : map::Position{town.any_position().segment, 0};
+      const uint64_t further =
+          65535 * town.random.below(1100) / std::max(town.map.segment(place.segment).length_cm, 1U);
+      const auto offset = static_cast<uint16_t>(std::min<uint64_t>(place.offset + further, 65535));
+      const v1::Point driver = point_on(town.map, {place.segment, offset}, town.random.chance(0.7));
+      const v1::Point stop = point_on(town.map, place, false), end = town.any_point();
+      v1::MatrixRequest request = pair_of(driver, end);
+      *request.mutable_sources(0)->add_via() = stop;
+      const int32_t by_via_ms = closures.matrix(request).durations_ms(0);
+      const map::MapBarriers& barriers = closures.conditions().barriers;
+      const Positions own = check::departures_at(town.map, driver, map::kSnapRule, barriers);
+      for (const bool goes_straight : {false, true}) {
+        const Result<v1::RouteResponse> route = closures.route({driver, stop, end}, 0, goes_straight);
+        ASSERT_TRUE(!goes_straight || by_via_ms == (route ? static_cast<int>(route->duration_ms()) : -1));
+        if (!route || std::ranges::count(own, client::position_of(route->legs(0).start())) > 0) continue;
+        ++at_stop;
+        ASSERT_EQ(route->legs(0).duration_ms(), 0) << "trial " << trial << "\n" << route->ShortDebugString();
+      }
+    }
+  });
+  EXPECT_GT(at_stop, 1000);
+}
+
+TEST(Pairs, AMatrixListsAnEndOfEachPairThatPassesAShutWay) {
+  int passing = 0, open = 0, open_but_listed = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    const map::RulesClock clock = [](RegionId) { return map::RulesTime{TroubledTown::kMondayMs}; };
+    // The roads of one region stand for those that a node lacks, and make passages of the turns near them.
+    const RegionId lacking = town.random.chance(0.3) ? RegionId{0} : RegionId{};
+    const ShutPlaces shut{town.map, closures.conditions().barriers, clock,
+                          [&](RegionId region) { return region != lacking; }};
+    v1::MatrixRequest request;
+    for (int point = 0; point < 10; ++point) {
+      *request.add_sources() = town.any_point();
+      *request.add_targets() = town.any_point();
+    }
+    *request.mutable_sources(0)->add_via() = town.any_point();
+    MatrixJob job{closures.costs(), request};
+    overlay::Search search;
+    ASSERT_TRUE(job.solve_here(closures.costs(), search));
+    v1::MatrixResponse reply = value_or_fail(job.reply());
+    job.list_by_shut_ways(shut, reply);
+    for (int pair = 0; pair < 100; ++pair) {
+      std::vector points{request.sources(pair / 10), request.targets(pair % 10)};
+      if (pair < 10) points.insert(points.begin() + 1, request.sources(0).via(0));
+      points.front().clear_via();
+      const Result<v1::RouteResponse> route = closures.route(points, 0, true);
+      if (!route) continue;
+      const std::vector<SegmentId> path = closures::all_on_map(town.map, route->segments());
+      if (std::ranges::count(path, lacking, [&](SegmentId id) { return town.map.region_of(id); }) > 0) continue;
+      const bool is_listed = std::ranges::any_of(reply.by_shut_ways(), [&](const v1::Unplaced& point) {
+        return std::cmp_equal(point.index(), point.side() == "source" ? pair / 10 : pair % 10);
+      });
+      const bool passes = !map::shut_ways_on(town.map, path, clock).empty();
+      ASSERT_TRUE(is_listed || !passes) << "pair " << pair;
+      ++(passes ? passing : open);
+      open_but_listed += is_listed && !passes ? 1 : 0;
+    }
+  });
+  EXPECT_GT(passing, 500);
+  EXPECT_LT(open_but_listed, open / 2);
+  fmt::print("{} pairs pass a shut way. Of the other {}, {} are listed too.\n", passing, open, open_but_listed);
 }
 
 // A driver who is too fast to be at a stop gets no allowance, and so gives the time to compare with.
@@ -222,6 +292,14 @@ TEST(Pairs, TheAllowancePastAStopCostsNoTripMoreThanTheWayFromThatStop) {
       ASSERT_GE(allowed.durations_ms(0), 0) << "trial " << trial;
       // A trip that makes its stop where it was asked for wins, however slow.
       if (allowed.moved_size() < strict.moved_size()) continue;
+      // A stop on a later pass lets a car drive through a private road. A driver who has made it has no business there.
+      v1::Point passing = driver;
+      passing.set_speed(10);
+      const v1::Position made =
+          value_or_fail(closures.route({passing, stop, request.targets(0)}, 0, true)).legs(0).end();
+      if (const SegmentId id{made.segment()};
+          !town.map.segments().contains(id) || town.map.segment(id).has(map::Segment::kZoneCopy))
+        continue;
       const map::MapBarriers& barriers = closures.conditions().barriers;
       const Positions starts = check::departures_for(town.map, driver, stop, map::kSnapRule, barriers);
       int64_t way_ms = 0;

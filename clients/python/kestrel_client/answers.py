@@ -156,6 +156,10 @@ class Matrix(Remarks):
     ignored_hints: dict[tuple[str, int], str] = field(default_factory=dict)
     # By ("source" or "target", index, metric): where the closures of a later slot place a point otherwise.
     other_placements: dict[tuple[str, int, str], Placement | None] = field(default_factory=dict, repr=False)
+    # The sources whose fixes are over five minutes older than the snapshot.
+    old_fixes: dict[tuple[str, int], str] = field(default_factory=dict)
+    # The points whose trips may pass a gate or a road that is shut at this hour.
+    by_shut_ways: dict[tuple[str, int], str] = field(default_factory=dict)
 
     @staticmethod
     def read(reply: Message, rows: int) -> "Matrix":
@@ -178,6 +182,8 @@ class Matrix(Remarks):
             target_placements=read_placements(reply.target_positions),
             ignored_hints=read_reasons(reply.ignored_hints),
             other_placements=_read_other_placements(reply) if reply.metrics else {},
+            old_fixes=read_reasons(reply.old_fixes),
+            by_shut_ways=read_reasons(reply.by_shut_ways),
             **read_remarks(reply),
         )
 

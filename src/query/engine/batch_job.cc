@@ -47,7 +47,8 @@ size_t bytes_of(const v1::MatrixResponse& matrix) {
                             matrix.metric_indexes_size()) +
          sizeof(double) * matrix.distances_m_size() +
          kBytesOfPoint * (matrix.unplaced_size() + matrix.source_positions_size() + matrix.target_positions_size() +
-                          matrix.unreachable_size() + matrix.moved_size() + matrix.off_road_size());
+                          matrix.unreachable_size() + matrix.moved_size() + matrix.off_road_size() +
+                          matrix.old_fixes_size() + matrix.by_shut_ways_size());
 }
 
 Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }

@@ -63,10 +63,20 @@ void Errands::add_rows(const map::Map& map, Errand& errand, Side& sources) {
   errand.exits = sources.point_count() - errand.first_row;
 }
 
+bool Errands::is_made_earlier(const map::Map& map, const Errand& errand, const Stop& stop) const {
+  return rule_.version >= 7 && start_for(map, errand.driver, errand.first_stops(), stop).count < errand.driver.count;
+}
+
 void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
   if (errand.points == 0 || !errand.legs.empty()) return;
   errand.legs.resize(errand.points);
-  errand.legs.front().sources.add(costs.map(), errand.driver);
+  const map::Map& map = costs.map();
+  const std::span<const Stop> first = errand.first_stops();
+  errand.has_row_a_stop =
+      std::ranges::any_of(first, [&](const Stop& stop) { return is_made_earlier(map, errand, stop); });
+  for (const Stop& stop : errand.has_row_a_stop ? first : first.first(1))
+    errand.legs.front().sources.add(map,
+                                    errand.has_row_a_stop ? start_for(map, errand.driver, first, stop) : errand.driver);
   for (const Stop& stop : errand.stops) {
     const auto legs = std::next(errand.legs.begin(), stop.point);
     stop.add_to(costs.map(), legs->targets);
@@ -90,6 +100,9 @@ void Errands::solve_drop_offs(const overlay::Costs& costs, overlay::Search& sear
   for (Errand& errand : errands_) {
     if (!errand.is_drop_off) continue;
     errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
+    if (errand.best && errand.best->time_ms > 0 &&
+        is_made_earlier(costs.map(), errand, errand.stops[errand.best->index]))
+      errand.best.reset();
     if (!errand.best) add_legs(costs, errand);
   }
 }
@@ -172,7 +185,9 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
     const size_t columns = legs.targets.point_count();
     for (size_t pair = 0; pair < matrix.times_ms.size(); ++pair) {
       const size_t from = first_to + pair / columns - legs.sources.point_count(), to = first_to + pair % columns;
-      const Way& before = &legs == &errand.legs.front() ? at_driver : errand.ways[from];
+      const bool is_first = &legs == &errand.legs.front();
+      if (is_first && errand.has_row_a_stop && pair / columns != to) continue;
+      const Way& before = is_first ? at_driver : errand.ways[from];
       if (!before.arrival || matrix.times_ms[pair] == overlay::kNoPath) continue;
       const Arrival arrival = before.arrival->then(matrix.times_ms[pair], errand.stops[to].is_shut_in);
       if (arrival.beats(errand.ways[to].arrival))

@@ -25,6 +25,9 @@ class Errands {
   net::Task<Result<>> solve(AcrossRegions& regions, PairTimes& own);
   void append_places(std::vector<Coordinate>& places) const;
 
+  // The source must have a `via`.
+  std::span<const Stop> stops_of(int source) const { return errand_of(source).stops; }
+
   // The rest is for once it is solved. This gives a matrix of all those sources the rows of the request, with no
   // dwells. Its other arguments are those of PairTimes::take.
   void fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
@@ -44,6 +47,7 @@ class Errands {
   };
   struct Errand {
     DropOff drop_off() const { return {driver, stops}; }
+    std::span<const Stop> first_stops() const { return std::ranges::equal_range(stops, 0, {}, &Stop::point); }
 
     int source = 0;
     map::Snap driver;
@@ -62,11 +66,15 @@ class Errands {
     std::optional<overlay::ChosenStop> best;
     // For each point, from each stop of the one before it to each of its own. A DropOff gets them only if it fails.
     std::vector<PairTimes> legs;
+    // Whether the first of those has a row for each stop, as start_for() gives them, in place of one for the driver.
+    bool has_row_a_stop = false;
     // The last stop of each way that a target is reached by. Before version 7 of placing it has only the first.
     ShortList<size_t, 2> chosen;
   };
 
   static void add_rows(const map::Map& map, Errand& errand, Side& sources);
+  // Whether some position of the driver may not go to this first stop, as it is at another way to pass that point.
+  bool is_made_earlier(const map::Map& map, const Errand& errand, const Stop& stop) const;
   void add_legs(const overlay::Costs& costs, Errand& errand) const;
   // Takes the times of the matrix's own search. One that fails gets its legs.
   void solve_drop_offs(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);

@@ -183,6 +183,42 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   return response;
 }
 
+bool MatrixJob::may_pass(size_t source, Coordinate place) const {
+  // A point's positions may lie some way from its place.
+  constexpr double kSpareM = 200;
+  const double there_m = distance_m(source_snaps()[source].place, place) - kSpareM;
+  for (size_t pair = source * target_snaps().size(); const map::Snap& target : target_snaps()) {
+    const double longest_m = longest_m_in(matrix_.times_ms[pair++]);
+    if (longest_m > 0 && there_m <= longest_m && there_m + distance_m(place, target.place) <= longest_m) return true;
+  }
+  return false;
+}
+
+void MatrixJob::list_by_shut_ways(const ShutPlaces& shut, Response& response) const {
+  const auto list = [&](const char* side, size_t index, const char* reason) {
+    list_point(*response.mutable_by_shut_ways(), side, index, reason);
+  };
+  for (int source = 0; source < request_.sources_size(); ++source) {
+    const auto is_on_the_way = [&](const ShutPlaces::Passage& passage) {
+      return passage.profile == profile_in(request_) && may_pass(source, passage.place);
+    };
+    const auto is_by_one = [&](const Stop& stop) {
+      return shut.may_reach(stop.snap.positions()) || shut.may_leave(stop.snap.positions());
+    };
+    if (shut.may_leave(source_snaps()[source].positions())) {
+      list("source", source, "a trip from it may pass a shut gate or road");
+    } else if (!request_.sources(source).via().empty() && std::ranges::any_of(errands_->stops_of(source), is_by_one)) {
+      list("source", source, "a trip by its via may pass a shut gate or road");
+    } else if (std::ranges::any_of(shut.passages(), is_on_the_way)) {
+      list("source", source, "a shut gate or road may lie on its way");
+    }
+  }
+  for (size_t target = 0; target < target_snaps().size(); ++target) {
+    if (shut.may_reach(target_snaps()[target].positions()))
+      list("target", target, "a trip to it may pass a shut gate or road");
+  }
+}
+
 void MatrixJob::list_placements(Response& response) const {
   const size_t columns = target_snaps().size();
   list_places(source_snaps(), hints_, *response.mutable_source_positions());

@@ -2,6 +2,7 @@
 
 #include "query/job.h"
 #include "query/matrix/errands.h"
+#include "query/staging/shut_places.h"
 #include "snapshot/places.h"
 
 namespace kestrel::query {
@@ -21,6 +22,8 @@ class MatrixJob {
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
   Result<Response> reply();
+  // Takes that reply. Of each pair whose trip makes a shut turn, this lists the source or the target.
+  void list_by_shut_ways(const ShutPlaces& shut, Response& response) const;
   std::span<const RegionId> regions_used() const { return matrix_.regions; }
   // Counts the pairs whose distances were found, whether or not the call asked for them.
   size_t pairs_measured() const { return measures_ ? matrix_.times_ms.size() : 0; }
@@ -46,6 +49,8 @@ class MatrixJob {
   void find_targets_reached(int source, const map::Pin& driver);
   uint32_t own_lag_ms() const;
   bool should_measure() const;
+  // Whether a trip of the source is long enough to lead by way of that place.
+  bool may_pass(size_t source, Coordinate place) const;
   void list_points_without_answers(Response& response) const;
   void list_placements(Response& response) const;
 

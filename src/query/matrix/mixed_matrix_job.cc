@@ -186,6 +186,8 @@ Response MixedMatrixJob::join(std::span<Rows> all) const {
     paste_rows(part.high_ms(), rows.sources, pairs, *whole.mutable_high_ms());
     paste_entries(part.moved(), rows.sources, *whole.mutable_moved());
     paste_entries(part.ignored_hints(), rows.sources, *whole.mutable_ignored_hints());
+    paste_entries(part.old_fixes(), rows.sources, *whole.mutable_old_fixes());
+    paste_entries(part.by_shut_ways(), rows.sources, *whole.mutable_by_shut_ways());
     paste_entries(part.off_road(), rows.sources, *whole.mutable_off_road());
     paste_placements(rows, request_, whole);
   }

@@ -16,6 +16,7 @@ Response take_places(Response& reply) {
   places.mutable_target_positions()->Swap(reply.mutable_target_positions());
   places.mutable_moved()->Swap(reply.mutable_moved());
   places.mutable_off_road()->Swap(reply.mutable_off_road());
+  places.mutable_by_shut_ways()->Swap(reply.mutable_by_shut_ways());
   return places;
 }
 
@@ -82,6 +83,7 @@ void SlotPlaces::write(const v1::MatrixRequest& request, Response& answer) {
   }
   write_entries(request, uses, slots_, &Response::moved, *answer.mutable_moved());
   write_entries(request, uses, slots_, &Response::off_road, *answer.mutable_off_road());
+  write_entries(request, uses, slots_, &Response::by_shut_ways, *answer.mutable_by_shut_ways());
   if (!request.with_positions()) return;
   for (int row = 0; row < request.sources_size(); ++row) {
     const auto under = [&](size_t slot) -> const v1::Placement& { return slots_[slot].source_positions(row); };

@@ -2,7 +2,25 @@
 
 #include "client/error_details.h"
 
+#include "match/tidy.h"
+
 namespace kestrel::query {
+
+// It goes by the snapshot's time, so that every node gives the same list.
+void Replier::list_old_fixes(const snapshot::pb::Manifest& manifest, const v1::MatrixRequest& request,
+                             v1::MatrixResponse& response) {
+  // A phone that stands may report only every few minutes.
+  constexpr int64_t kOldMs = to_ms(5min);
+  if (snapshot::level_of(manifest) < 4) return;
+  if (std::exchange(dated_, manifest.id()) != manifest.id()) made_ms_ = snapshot::made_unix_ms_of(manifest);
+  for (int source = 0; source < request.sources_size(); ++source) {
+    const int64_t stated = request.sources(source).unix_ms();
+    const int64_t age_ms = stated > 0 ? made_ms_ - match::in_ms(stated) : 0;
+    if (age_ms <= kOldMs) continue;
+    list_point(*response.mutable_old_fixes(), "source", source,
+               fmt::format("its fix is {} minutes older than the snapshot", age_ms / to_ms(1min)));
+  }
+}
 
 Error Replier::lack_of_profile(const Staged& staged, const std::string& name) {
   return client::with_reason(client::pb::Refusal::NO_SUCH_PROFILE, staged.costs.map().profile_named(name).error());

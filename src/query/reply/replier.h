@@ -55,7 +55,11 @@ class Replier {
     if constexpr (requires { request.with_range(); }) {
       if (request.with_range()) add_range(staged, *response);
     }
-    if constexpr (requires { request.sources(); }) add_dwells(request, *response);
+    if constexpr (requires { request.sources(); }) {
+      add_dwells(request, *response);
+      list_old_fixes(staged.snapshot->manifest, request, *response);
+      if (const ShutPlaces* shut = staged.shut_places()) job.list_by_shut_ways(*shut, *response);
+    }
     if (refuse_degraded && response->snapshot().degraded())
       response = tl::unexpected{client::refusal_of_degraded(response->snapshot())};
     return response;
@@ -98,6 +102,9 @@ class Replier {
     if constexpr (requires { request.position(); }) check("position", request.position());
   }
 
+  void list_old_fixes(const snapshot::pb::Manifest& manifest, const v1::MatrixRequest& request,
+                      v1::MatrixResponse& response);
+
   static size_t distances_in(const MatrixJob& job) { return job.pairs_measured(); }
   static size_t distances_in(const auto& /*job*/) { return 0; }
   static size_t stops_in(const v1::MatrixRequest& request) {
@@ -113,6 +120,9 @@ class Replier {
   std::vector<Coordinate> places_;
   std::vector<Coordinate> on_the_way_;
   uint32_t replies_ = 0;
+  // When the snapshot with this id was made, which takes a look at every seal.
+  std::optional<SnapshotId> dated_;
+  int64_t made_ms_ = 0;
 };
 
 // For a call whose floor is above the newest snapshot that the node may use.

@@ -12,7 +12,6 @@
 #include "query/route/alternatives.h"
 #include "query/staging/shelf.h"
 #include "snapshot/format.h"
-#include "snapshot/weights/rules_time.h"
 
 namespace kestrel::query {
 namespace {
@@ -90,17 +89,25 @@ RouteJob::RouteJob(const Staged& staged, const Request& request, Snapped&& snapp
 }
 
 void RouteJob::tell_shut_ways_of(const Staged& staged) {
-  rules_clock_ = [&staged](RegionId region) {
-    return snapshot::rules_time_of(staged.snapshot->manifest, staged.metric, region);
-  };
+  rules_clock_ = staged.rules_clock();
+  const ShutPlaces* const shut = staged.shut_places();
+  may_pass_shut_way_ =
+      shut != nullptr && (!shut->passages().empty() || shut->may_leave(stops_.front().snap.positions()) ||
+                          shut->may_reach(stops_.back().snap.positions()));
 }
 
 void RouteJob::add_legs() {
   for (size_t from = 0; from < stops_.size(); ++from) {
-    for (const Stop& to : std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point)) {
+    const std::span<const Stop> next =
+        std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point);
+    const bool may_be_at_stop = from == 0 && next.size() > 1 && has_level_4_ && !follows_stop_;
+    for (const Stop& to : next) {
+      Side source{overlay::Direction::kFromSource};
+      may_be_at_stop ? source.add(map_, start_for(map_, stops_[from].departure, next, to))
+                     : stops_[from].add_to(map_, source);
       legs_.push_back({.from = from,
                        .to = static_cast<size_t>(&to - stops_.data()),
-                       .source = side_of(stops_[from], overlay::Direction::kFromSource),
+                       .source = std::move(source),
                        .target = side_of(to, overlay::Direction::kToTarget)});
     }
   }
@@ -114,7 +121,7 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
 
 bool RouteJob::needs_only_a_line() const {
   return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 && !cut_off_end_ &&
-         !GatedTrips::to(costs_, legs_.front().target, false);
+         !may_pass_shut_way_ && !GatedTrips::to(costs_, legs_.front().target, false);
 }
 
 bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg) {
@@ -180,6 +187,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
     if (line_) return true;
   }
   for (Leg& leg : legs_) {
+    if (leg.source.parts().empty()) continue;
     if (!find_here(costs, search, leg)) return false;
     if (leg.route && needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
   }
@@ -208,6 +216,7 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
     co_return Result<>{};
   }
   for (Leg& leg : legs_) {
+    if (leg.source.parts().empty()) continue;
     const Result<> found = co_await find(costs_, regions, leg);
     if (!found) co_return found;
     if (!leg.route || !needs_times()) continue;
@@ -282,7 +291,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
 }
 
 std::vector<int64_t> RouteJob::shut_ways_on(const Leg& leg) const {
-  if (!has_level_3_ || !rules_clock_ || !needs_segments()) return {};
+  if (!has_level_3_ || !rules_clock_ || !(has_level_4_ || needs_segments())) return {};
   return map::shut_ways_on(map_, leg.route->segments, rules_clock_);
 }
 

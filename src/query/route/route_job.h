@@ -132,6 +132,8 @@ class RouteJob {
   bool has_level_4_ = false;
   bool follows_stop_ = false;
   bool ends_at_waypoint_ = false;
+  // This is about a route with no waypoints, which then needs its segments to tell.
+  bool may_pass_shut_way_ = false;
   map::RulesClock rules_clock_;
   MovedPoints moved_;
   // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.

@@ -3,6 +3,7 @@
 #include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
+#include "map/paging/pager.h"
 
 namespace kestrel::query {
 namespace {
@@ -47,6 +48,22 @@ bool Stop::is_like(const Stop& other) const {
          std::ranges::equal(snap.positions(), other.snap.positions()) &&
          std::ranges::equal(departure.positions(), other.departure.positions()) &&
          (pass && other.pass ? passes_alike() : !pass && !other.pass);
+}
+
+bool Stop::has_arrival(const map::Map& map, map::Position at) const {
+  if (pass) return std::ranges::count(pass->arrivals(), at) > 0;
+  if (!only_arrivals.empty()) return std::ranges::count(only_arrivals, at) > 0;
+  if (map::is_copy(map, at.segment)) at.segment = map.original_of(at.segment);
+  return std::ranges::count(snap.positions(), at) > 0;
+}
+
+map::Snap start_for(const map::Map& map, const map::Snap& driver, std::span<const Stop> stops, const Stop& stop) {
+  map::Snap start{driver.place, driver.distance_m};
+  for (const map::Position at : driver.positions()) {
+    const auto is_made = [&](const Stop& one) { return one.is_shut_in == stop.is_shut_in && one.has_arrival(map, at); };
+    if (is_made(stop) || std::ranges::none_of(stops, is_made)) start.add(at);
+  }
+  return start;
 }
 
 void Stop::add_to(const map::Map& map, Side& side) const {

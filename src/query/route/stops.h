@@ -13,6 +13,7 @@ namespace kestrel::query {
 struct Stop {
   // Adds it to a search's sources or targets.
   void add_to(const map::Map& map, Side& side) const;
+  bool has_arrival(const map::Map& map, map::Position at) const;
   // Whether the car arrives and leaves at the same positions in both. They may be of different points.
   bool is_like(const Stop& other) const;
 
@@ -32,6 +33,10 @@ using Stops = ShortList<Stop, 2>;
 // "point".
 void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool goes_straight, MovedPoints& moved,
                   Stops& stops);
+
+// The positions from which a driver may go to one of the `stops`, which are the ways to pass the first waypoint. A
+// position that is at that waypoint makes it at once, and not on a later pass. That holds from version 7 of placing on.
+map::Snap start_for(const map::Map& map, const map::Snap& driver, std::span<const Stop> stops, const Stop& stop);
 
 // How a tour's vehicle has come to a stop, under the barriers of the leg that led there.
 struct MadeStop {

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "map/paging/pager.h"
+#include "snapshot/format.h"
+#include "snapshot/weights/rules_time.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -36,6 +40,21 @@ StagedPtr without_labels(Staged staged) {
 }
 
 }  // namespace
+
+map::RulesClock Staged::rules_clock() const {
+  return [this](RegionId region) { return snapshot::rules_time_of(snapshot->manifest, metric, region); };
+}
+
+const ShutPlaces* Staged::survey() const {
+  if (snapshot::level_of(snapshot->manifest) < 4) return nullptr;
+  const map::Map& map = costs.map();
+  const auto is_here = [&](RegionId region) {
+    return is_exact(region) &&
+           (map.pager() == nullptr || map.pager()->has_region_of(map, map.region(region).segments.first));
+  };
+  const ShutPlaces& places = surveyed.get([&] { return ShutPlaces{map, costs.barriers, rules_clock(), is_here}; });
+  return places.empty() ? nullptr : &places;
+}
 
 std::vector<RegionId> Staged::regions() const {
   std::vector<RegionId> held;

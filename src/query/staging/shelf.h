@@ -14,6 +14,7 @@
 #include "map/library.h"
 #include "overlay/costs.h"
 #include "query/staging/label_demand.h"
+#include "query/staging/shut_places.h"
 #include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 
@@ -53,6 +54,10 @@ struct Staged {
   }
   // Returns the regions that it holds, in ascending order.
   std::vector<RegionId> regions() const;
+  map::RulesClock rules_clock() const;
+  // Of the regions whose roads and barriers it has. Null if there are none, or below feature level 4.
+  const ShutPlaces* shut_places() const { return costs.map().arrays().timed_rules.empty() ? nullptr : survey(); }
+  const ShutPlaces* survey() const;
 
   snapshot::SnapshotPtr snapshot;
   overlay::Costs costs;
@@ -66,6 +71,7 @@ struct Staged {
   IdVector<RegionId, std::shared_ptr<const MetricPart>> parts;
   // The node's other maps, whose routes Navigate carries over. May be null.
   const map::Library* maps = nullptr;
+  LazyShutPlaces surveyed;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;

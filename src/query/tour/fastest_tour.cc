@@ -85,7 +85,7 @@ v1::RouteResponse route_to(const Itinerary& itinerary, const Visit& last) {
     append_of_leg(way.listed.moved(), leg, *route.mutable_moved());
     append_of_leg(way.listed.off_road(), leg, *route.mutable_off_road());
     append_of_leg(notes.ignored_hints(), leg, *route.mutable_ignored_hints());
-    if (needs_segments(request)) route.mutable_shut_ways()->Add(way.shut_ways.begin(), way.shut_ways.end());
+    route.mutable_shut_ways()->Add(way.shut_ways.begin(), way.shut_ways.end());
     if (CallPoints{request}.wants_hints && !notes.hints().empty())
       route.mutable_hints()->Add(notes.hints().begin() + (leg == 0 ? 0 : 1), notes.hints().end());
   }

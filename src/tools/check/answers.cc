@@ -177,8 +177,10 @@ class Checker {
       const std::span<const SegmentId> path = left.first(stated.segment_count());
       Positions departures;
       bool arrives = false;
-      for (const Stop& stop : stops_for(request, i + 1)) {
+      const std::vector<Stop> stops = stops_for(request, i + 1);
+      for (const Stop& stop : stops) {
         if (!is_among(stated.end(), stop.arrivals)) continue;
+        if (i == 0 && !is_among(stated.start(), starts_to(stop, stops, starts, rule_))) continue;
         arrives = true;
         std::ranges::copy(stop.departures, std::back_inserter(departures));
       }
@@ -327,9 +329,11 @@ class Checker {
     std::vector<Car> cars{{starts_of(request), {}, {0, 0}}};
     for (int i = 1; i < request.points_size(); ++i) {
       std::vector<Car> arrived;
-      for (const Stop& stop : stops_for(request, i)) {
+      const std::vector<Stop> stops = stops_for(request, i);
+      for (const Stop& stop : stops) {
         Car best{stop.departures};
-        for (const auto& [starts, before, lengths] : cars) {
+        for (const auto& [departures, before, lengths] : cars) {
+          const Positions starts = i == 1 ? starts_to(stop, stops, departures, rule_) : departures;
           const Fastest leg = dijkstra_.fastest(weights_, {&starts, 1}, {&stop.arrivals, 1}).front();
           if (leg.time_ms != kNoAnswer)
             best.offer({before.first - int{stop.is_shut_in}, before.second + leg.time_ms}, lengths.then(leg.lengths));

@@ -115,6 +115,16 @@ std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const ma
   return stops;
 }
 
+Positions starts_to(const Stop& stop, std::span<const Stop> all, Positions starts, const map::SnapRule& rule) {
+  for (const Stop& other : all) {
+    if (rule.version < 7 || other.is_shut_in != stop.is_shut_in) continue;
+    std::erase_if(starts, [&](map::Position at) {
+      return std::ranges::count(other.arrivals, at) > 0 && std::ranges::count(stop.arrivals, at) == 0;
+    });
+  }
+  return starts;
+}
+
 std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals) {
   std::vector<Stop> stops;
   for (const map::Position end : arrivals) {

@@ -36,6 +36,9 @@ struct Stop {
 };
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                            const map::MapBarriers& barriers, bool goes_straight);
+// Those of a driver's starts that may go to one of the ways to pass the first waypoint. From version 7 of the rule on,
+// a start that is at the waypoint may not drive off and come back to it.
+Positions starts_to(const Stop& stop, std::span<const Stop> all, Positions starts, const map::SnapRule& rule);
 // For a car that leaves as it has arrived.
 std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals);
 

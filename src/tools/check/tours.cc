@@ -122,10 +122,12 @@ class TourChecker {
     std::vector<Positions> ends;
     for (const Stop& stop : stops(leg + 1, metric)) ends.push_back(stop.arrivals);
     const auto conditions = under_(metric);
-    const std::vector<int64_t> times = dijkstra_.matrix(Weights{*conditions}, {&from, 1}, ends);
+    std::vector<int64_t> times = dijkstra_.matrix(Weights{*conditions}, {&from, 1}, ends);
     std::vector<Car> arrived;
     for (size_t at = 0; at < times.size(); ++at) {
       const Stop& stop = stops(leg + 1, metric)[at];
+      if (const Positions own = leg == 0 ? starts_to(stop, stops(1, metric), from, rule_) : from; own != from)
+        times[at] = dijkstra_.matrix(Weights{*conditions}, {&own, 1}, {&stop.arrivals, 1}).front();
       if (times[at] == kNoAnswer) continue;
       arrived.push_back({stop,
                          metric,

@@ -123,7 +123,7 @@ class Snap:
     def __init__(self, point, is_target, placement, whole=True, is_unplaced=False, moved_m=None, keeps_left=False):
         self.point, self.is_target, self.placement, self.whole = point, is_target, placement, whole
         self.positions, self.is_unplaced, self.moved_m = placement.get("positions", []), is_unplaced, moved_m
-        # The first waypoint, if this is a route's start. Its position is the end of the first leg.
+        # Where the first leg ends, if this is the start of a route with a waypoint.
         self.stop = None
         self._radius_m, self._kerb_side = point.get("radiusM", DEFAULT_RADIUS_M), -1 if keeps_left else 1
 
@@ -263,10 +263,7 @@ class Snap:
         return any(each.is_at(position) for each in self.allowed_by_closures())
 
     def starts_at_its_stop(self):
-        """A route that starts there may still make the stop on a later pass, where that spares it a turn."""
-        if not self.stop:
-            return False
-        return self.stop.positions == self.positions or any(x.is_at(self.positions[0]) for x in self.stop.allowed())
+        return [self.stop] == self.positions
 
     def is_just_past_its_start(self, places):
         """Whether a car that drives on from the start is soon at one of the places, over one junction at most."""
@@ -333,8 +330,7 @@ def points_of(request, reply):
         start, end = ({"positions": [at]} for at in (reply["legs"][0]["start"], reply["legs"][-1]["end"]))
         driver = Snap(points[0], False, start, False)
         if len(points) > 2:
-            stop = next((x for x in reply.get("moved", []) if x.get("index") == 1), points[1])
-            driver.stop = Snap(stop, True, {"positions": [reply["legs"][0]["end"]]}, False)
+            driver.stop = reply["legs"][0]["end"]
         return [
             driver,
             Snap(points[-1], True, end, False, moved_m=moved.get(("point", len(points) - 1))),
@@ -364,8 +360,7 @@ def snaps_of(request, reply, segments):
 
 def score(map_file, snaps, car_segments=None):
     """Has the roads round each point scored anew, from the map file."""
-    scored = snaps + [snap.stop for snap in snaps if snap.stop]
-    text = "".join(snap.questions() for snap in scored)
+    text = "".join(snap.questions() for snap in snaps)
     command = [BUILD / "promises_snap", map_file] + [str(car_segments)] * bool(car_segments)
     lines = map(json.loads, subprocess.check_output(command, input=text, text=True).splitlines())
-    return [snap.take_scores(next(lines), next(lines)) for snap in scored][: len(snaps)]
+    return [snap.take_scores(next(lines), next(lines)) for snap in snaps]

@@ -1,0 +1,15 @@
+# A driver at a stop drove round the block before making it
+
+Status: fixed. Found by a tester (a model), in a rule that was not yet released.
+
+**Seen.** A driver 9 m past a pickup at a junction had 0 s in a matrix and a first leg of 176 s in a route.
+
+**Cause.** A route chose among all ways to pass its stop by the total time. A later pass could spare it the cost of a turn, or let it through a private road.
+
+**Fix.** A position of the driver that is at the first waypoint is no start for a leg to any other pass of it (`start_for`). Routes, tours, `via` and `Navigate` share that, and `verify` has its own rule (`starts_to`). The oracle of E6 no longer excuses a later pass.
+
+**A design that was not built.** Ranking any first leg of no time above all others is simpler. But a driver with no heading, 10 m from the stop, is past it in one direction and before it in the other, and would be forced into the first.
+
+**Tests.** `Pairs.ADriverWhoStartsAtAStopMakesItAtOnce`, and `test_that_stop_may_not_be_made_on_a_later_pass` for the oracle.
+
+**Cost.** Such a trip is slower by what the later pass had saved. In the matching call, a drop-off whose best pass is ruled out is searched again as a small matrix.
