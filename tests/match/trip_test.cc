@@ -194,6 +194,7 @@ TEST_F(Fare, IsTheSameWhicheverFixesAreSentTwice) {
 
 TEST_F(Fare, IsTheSameIfABatchIsSentAgainButIsRefusedIfNewFixesAreOutOfOrder) {
   std::vector<Fix> once;
+  once.reserve(places_.size());
   for (const Metres place : places_) once.push_back({15'000 * std::ssize(once), plane_.to_coordinate(place)});
   for (const auto& [first, end] : {std::pair<ptrdiff_t, ptrdiff_t>{12, 15}, {0, std::ssize(once)}}) {
     std::vector<Fix> twice = once;
