@@ -6,9 +6,11 @@ Status: fixed. Found by a tester (a model), in a rule that was not yet released.
 
 **Cause.** A route chose among all ways to pass its stop by the total time. A later pass could spare it the cost of a turn, or let it through a private road.
 
-**Fix.** A position of the driver that is at the first waypoint is no start for a leg to any other pass of it (`start_for`). Routes, tours, `via` and `Navigate` share that, and `verify` has its own rule (`starts_to`). The oracle of E6 no longer excuses a later pass.
+**Fix.** A position of the driver that is at the first waypoint makes it at once (`start_for`). A leg from there to another pass ranks below all others. Routes, tours, `via` and `Navigate` share that, and `verify` has its own rule (`starts_to`). The oracle of E6 no longer excuses a later pass.
 
 **A design that was not built.** Ranking any first leg of no time above all others is simpler. But a driver with no heading, 10 m from the stop, is past it in one direction and before it in the other, and would be forced into the first.
+
+**A first version** had no such legs at all. On 1,000 towns that left one trip with no answer, whose only way on led through a private road that a stop in there opens.
 
 **Tests.** `Pairs.ADriverWhoStartsAtAStopMakesItAtOnce`, and `test_that_stop_may_not_be_made_on_a_later_pass` for the oracle.
 

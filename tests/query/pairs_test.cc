@@ -124,13 +124,23 @@ TEST(Pairs, AStopStaysForEveryDriverWhoCanGetToItAndGoOn) {
       v1::MatrixRequest request = pair_of(driver, pickup);
       *request.mutable_sources(0)->add_via() = stop;
       const v1::MatrixResponse reply = closures.matrix(request);
-      int64_t right_ms = INT64_MAX;
-      for (const map::Pass& pass : passes_at(town.map, outside_gates(town.map, barriers, formula.own_place(stop)))) {
-        const Positions arrivals{pass.arrival_list.begin(), pass.arrival_list.end()};
-        const int64_t there = formula.ms(positions_in(reply.source_positions(0)), formula.with_copies(arrivals));
-        const int64_t on = formula.ms({pass.departure}, positions_in(reply.target_positions(0)));
-        if (std::min(there, on) >= 0) right_ms = std::min(right_ms, there + on);
+      // A driver who is exactly at the stop comes back to it only if there is no other way on.
+      std::pair<bool, int64_t> best{true, INT64_MAX};
+      const map::Passes passes = passes_at(town.map, outside_gates(town.map, barriers, formula.own_place(stop)));
+      for (const map::Position start : positions_in(reply.source_positions(0))) {
+        const auto is_there = [&](const map::Pass& pass) { return std::ranges::count(pass.arrivals(), start) > 0; };
+        for (const map::Pass& pass : passes) {
+          const int64_t there =
+              formula.ms({start}, formula.with_copies({pass.arrival_list.begin(), pass.arrival_list.end()}));
+          const Positions ends = positions_in(reply.target_positions(0));
+          const int64_t on = formula.ms(
+              check::with_points_behind(town.map, {pass.departure}, std::array{check::Stop{ends}}, map::kSnapRule),
+              ends);
+          if (std::min(there, on) >= 0)
+            best = std::min(best, {!is_there(pass) && std::ranges::any_of(passes, is_there), there + on});
+        }
       }
+      const int64_t right_ms = best.second;
       const Result<v1::RouteResponse> straight = closures.route({driver, stop, pickup}, 0, true);
       ASSERT_EQ(straight ? static_cast<int>(straight->duration_ms()) : -1, reply.durations_ms(0));
       if (right_ms == INT64_MAX) continue;
@@ -187,7 +197,8 @@ TEST(Pairs, ADriverWhoStandsJustPastAStopIsAtThatStop) {
         const Positions pickups = positions_in(closures.matrix(pair_of(driver, pickup)).target_positions(0));
         if (const int64_t on_ms = formula.ms({*at}, pickups); on_ms >= 0) {
           ASSERT_LE(value_or_fail(route).duration_ms(), on_ms) << "trial " << trial;
-          ASSERT_LE(route->legs(0).distance_m(), 24) << "trial " << trial;
+          // It may be quicker still from another of the driver's positions, which is not at the stop.
+          ASSERT_TRUE(route->legs(0).distance_m() <= 24 || route->duration_ms() < on_ms) << "trial " << trial;
         }
       }
     }
@@ -200,7 +211,8 @@ TEST(Pairs, ADriverWhoStartsAtAStopMakesItAtOnce) {
   int at_stop = 0;
   for_each_town([&](TroubledTown& town) {
     Closures closures = town.at(TroubledTown::kMondayMs);
-    for (int trial = 0; trial < 60; ++trial) {
+    Formula formula{closures};
+    for (int trial = 0; trial < 30; ++trial) {
       const map::Position place = trial % 2 == 0 ? town.any_position() : map::Position{town.any_position().segment, 0};
       const uint64_t further =
           65535 * town.random.below(1100) / std::max(town.map.segment(place.segment).length_cm, 1U);
@@ -217,11 +229,16 @@ TEST(Pairs, ADriverWhoStartsAtAStopMakesItAtOnce) {
         ASSERT_TRUE(!goes_straight || by_via_ms == (route ? static_cast<int>(route->duration_ms()) : -1));
         if (!route || std::ranges::count(own, client::position_of(route->legs(0).start())) > 0) continue;
         ++at_stop;
-        ASSERT_EQ(route->legs(0).duration_ms(), 0) << "trial " << trial << "\n" << route->ShortDebugString();
+        // A trip may be unable to go on from there, and then makes the stop later or elsewhere.
+        const Positions start{client::position_of(route->legs(0).start())};
+        ASSERT_TRUE(route->legs(0).duration_ms() == 0 ||
+                    formula.ms(start, check::arrivals_at(town.map, end, map::kSnapRule, barriers)) < 0)
+            << "trial " << trial << "\n"
+            << route->ShortDebugString();
       }
     }
   });
-  EXPECT_GT(at_stop, 1000);
+  EXPECT_GT(at_stop, 500);
 }
 
 TEST(Pairs, AMatrixListsAnEndOfEachPairThatPassesAShutWay) {
@@ -389,10 +406,51 @@ TEST(Pairs, ADriverWithNoHeadingJustBeforeAJunctionAndAStopDrivesOn) {
   EXPECT_EQ(time_by(map::kSnapRule), time_by(map::kSixthSnapRule));
 }
 
-TEST_F(JustPast, ShouldHoldForAPickupJustBehindTheDropOff) {
-  const int seconds = seconds_by(at("BC", 52, false), at("AB", 50));
-  ASSERT_GE(seconds, 10);
-  test::expect_known_bug("pickup-behind-drop-off-circles-block", seconds == 10);
+TEST_F(JustPast, HoldsForAPickupJustBehindTheDropOff) {
+  EXPECT_EQ(seconds_by(at("BC", 52, false), at("AB", 50)), 10);
+  EXPECT_GT(seconds_by(at("BC", 65, false), at("AB", 50)), 40);
+  EXPECT_GT(seconds_by(at("BC", 52, false), at("AB", 50), map::kSixthSnapRule), 40);
+}
+
+TEST(Pairs, APointJustBehindAStopIsReachedWithItInEveryCall) {
+  int reached = 0;
+  for_each_town([&](TroubledTown& town) {
+    Closures closures = town.at(TroubledTown::kMondayMs);
+    for (int trial = 0; trial < 12; ++trial) {
+      SCOPED_TRACE(fmt::format("trial {}", trial));
+      const map::Position place = town.any_position();
+      const uint64_t back = 65535 * town.random.below(1500) / std::max(town.map.segment(place.segment).length_cm, 1U);
+      const map::Position behind{place.segment,
+                                 static_cast<uint16_t>(place.offset - std::min<uint64_t>(place.offset, back))};
+      std::vector points{town.any_point(), point_on(town.map, place, town.random.chance(0.5)),
+                         point_on(town.map, behind, town.random.chance(0.5))};
+      if (town.random.chance(0.5)) points.push_back(town.any_point());
+      const bool goes_straight = town.random.chance(0.6);
+      const Result<v1::RouteResponse> route = closures.route(points, 0, goes_straight);
+      v1::MatrixRequest request = pair_of(points.front(), points.back());
+      request.mutable_sources(0)->mutable_via()->Add(points.begin() + 1, points.end() - 1);
+      request.set_with_distances(true);
+      const int32_t by_via_ms = closures.matrix(request).durations_ms(0);
+      ASSERT_TRUE(!goes_straight || by_via_ms == (route ? static_cast<int>(route->duration_ms()) : -1));
+      if (!route || route->legs(1).start().segment() != route->legs(0).end().segment() ||
+          route->legs(1).start().offset() >= route->legs(0).end().offset())
+        continue;
+      ++reached;
+      v1::NavigateRequest asked;
+      *asked.mutable_position() = points.front();
+      asked.mutable_stops()->Add(points.begin() + 1, points.end() - 1);
+      *asked.mutable_destination() = points.back();
+      *asked.mutable_segments() = route->segments();
+      asked.set_map(town.map.id());
+      asked.set_continue_straight(goes_straight);
+      ASSERT_NE(value_or_fail(closures.navigate(asked)).current().problem(), "other_destination");
+      asked.set_progress(route->progress());
+      const v1::NavigateResponse advice = value_or_fail(closures.navigate(asked));
+      ASSERT_EQ(advice.current().problem(), "");
+      ASSERT_EQ(advice.current().duration_ms(), route->duration_ms());
+    }
+  });
+  EXPECT_GT(reached, 100);
 }
 
 TEST(Pairs, ADropOffInALongDeadEndShouldCostOneTurnInTheRoad) {

@@ -16,7 +16,8 @@ constexpr size_t kMostSentLegs = 16;
 }  // namespace
 
 std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources) {
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers,
+                                     std::span<const map::Snap> targets, Side& sources) {
   ShortList<CallPoints, kUsualErrands> points;
   ShortList<uint32_t, kUsualErrands> busy;
   for (int source = 0; source < request.sources_size(); ++source) {
@@ -28,11 +29,11 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
   ShortList<Snapped, kUsualErrands> snapped(points.size(), boost::container::default_init);
   Placer{costs, *pins.front().rule}.snap_all(span_of(points), {snapped.data(), snapped.size()});
 
-  auto all = std::make_unique<Errands>(request, *pins.front().rule);
+  const map::Map& map = costs.map().of(profile_in(request));
+  auto all = std::make_unique<Errands>(map, request, *pins.front().rule);
   all->sources_.assign(busy.begin(), busy.end());
   all->errands_.resize(points.size());
   all->stops_.reserve(kUsualStops * std::min(points.size(), kUsualErrands));
-  const map::Map& map = costs.map().of(profile_in(request));
   ShortList<size_t, kUsualErrands + 1> first_stops{0};
   for (size_t i = 0; i < points.size(); ++i) {
     Snapped& own = snapped[i];
@@ -50,33 +51,36 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
     Errand& errand = all->errands_[i];
     errand.stops = {all->stops_.data() + first_stops[i], first_stops[i + 1] - first_stops[i]};
     errand.ways = {all->ways_.data() + first_stops[i], errand.stops.size()};
-    add_rows(map, errand, sources);
+    all->add_rows(errand, targets, sources);
   }
   return all;
 }
 
-void Errands::add_rows(const map::Map& map, Errand& errand, Side& sources) {
+void Errands::add_rows(Errand& errand, std::span<const map::Snap> targets, Side& sources) const {
   errand.first_row = sources.point_count();
   for (const Stop& stop : errand.stops) {
-    if (std::cmp_equal(stop.point + 1, errand.points)) stop.add_to(map, sources);
+    if (std::cmp_not_equal(stop.point + 1, errand.points)) continue;
+    for (size_t column = 0; column < targets.size() && rule_.version >= 7; ++column) {
+      if (reached_behind(map_, stop, targets[column]))
+        errand.reached.push_back(sources.point_count() * targets.size() + column);
+    }
+    stop.add_to(map_, sources);
   }
   errand.exits = sources.point_count() - errand.first_row;
 }
 
-bool Errands::is_made_earlier(const map::Map& map, const Errand& errand, const Stop& stop) const {
-  return rule_.version >= 7 && start_for(map, errand.driver, errand.first_stops(), stop).count < errand.driver.count;
+bool Errands::is_made_earlier(const Errand& errand, const Stop& stop) const {
+  return rule_.version >= 7 && start_for(map_, errand.driver, errand.first_stops(), stop).count < errand.driver.count;
 }
 
 void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
   if (errand.points == 0 || !errand.legs.empty()) return;
   errand.legs.resize(errand.points);
-  const map::Map& map = costs.map();
   const std::span<const Stop> first = errand.first_stops();
-  errand.has_row_a_stop =
-      std::ranges::any_of(first, [&](const Stop& stop) { return is_made_earlier(map, errand, stop); });
-  for (const Stop& stop : errand.has_row_a_stop ? first : first.first(1))
-    errand.legs.front().sources.add(map,
-                                    errand.has_row_a_stop ? start_for(map, errand.driver, first, stop) : errand.driver);
+  errand.has_row_a_stop = std::ranges::any_of(first, [&](const Stop& stop) { return is_made_earlier(errand, stop); });
+  for (const Stop& stop : errand.has_row_a_stop ? first : first.first(0))
+    errand.legs.front().sources.add(map_, start_for(map_, errand.driver, first, stop));
+  errand.legs.front().sources.add(map_, errand.driver);
   for (const Stop& stop : errand.stops) {
     const auto legs = std::next(errand.legs.begin(), stop.point);
     stop.add_to(costs.map(), legs->targets);
@@ -88,8 +92,8 @@ void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
 void Errands::plan_legs(const overlay::Costs& costs, bool measures) {
   measures_ = measures;
   for (Errand& errand : errands_) {
-    errand.is_drop_off = request_.targets_size() == 1 && errand.points == 1 && errand.drop_off().is_plain(costs) &&
-                         errand.drop_off().is_held(costs);
+    errand.is_drop_off = request_.targets_size() == 1 && errand.points == 1 && errand.reached.empty() &&
+                         errand.drop_off().is_plain(costs) && errand.drop_off().is_held(costs);
     if (!errand.is_drop_off) add_legs(costs, errand);
   }
 }
@@ -100,8 +104,7 @@ void Errands::solve_drop_offs(const overlay::Costs& costs, overlay::Search& sear
   for (Errand& errand : errands_) {
     if (!errand.is_drop_off) continue;
     errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
-    if (errand.best && errand.best->time_ms > 0 &&
-        is_made_earlier(costs.map(), errand, errand.stops[errand.best->index]))
+    if (errand.best && errand.best->time_ms > 0 && is_made_earlier(errand, errand.stops[errand.best->index]))
       errand.best.reset();
     if (!errand.best) add_legs(costs, errand);
   }
@@ -176,20 +179,23 @@ void Errands::take_best(Errand& errand, const snapshot::PlaceIndex* places, std:
 }
 
 void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
-                        std::vector<Coordinate>& passed) {
+                        std::vector<Coordinate>& passed) const {
   const Way at_driver{Arrival{}};
   size_t first_to = 0;
   for (PairTimes& legs : errand.legs) {
-    const overlay::Matrix matrix = legs.take(places, passed);
+    overlay::Matrix matrix = legs.take(places, passed);
     std::ranges::copy(matrix.regions, std::back_inserter(whole.regions));
     const size_t columns = legs.targets.point_count();
     for (size_t pair = 0; pair < matrix.times_ms.size(); ++pair) {
       const size_t from = first_to + pair / columns - legs.sources.point_count(), to = first_to + pair % columns;
       const bool is_first = &legs == &errand.legs.front();
-      if (is_first && errand.has_row_a_stop && pair / columns != to) continue;
+      const bool is_later_pass = is_first && errand.has_row_a_stop && pair / columns == columns;
+      if (is_first && errand.has_row_a_stop && !is_later_pass && pair / columns != to) continue;
+      if (!is_first && rule_.version >= 7 && reached_behind(map_, errand.stops[from], errand.stops[to]))
+        set_reached(pair, matrix);
       const Way& before = is_first ? at_driver : errand.ways[from];
       if (!before.arrival || matrix.times_ms[pair] == overlay::kNoPath) continue;
-      const Arrival arrival = before.arrival->then(matrix.times_ms[pair], errand.stops[to].is_shut_in);
+      const Arrival arrival = before.arrival->then(matrix.times_ms[pair], errand.stops[to].is_shut_in, is_later_pass);
       if (arrival.beats(errand.ways[to].arrival))
         errand.ways[to] = {arrival, before.length_cm + (matrix.lengths_cm.empty() ? 0 : matrix.lengths_cm[pair]), from};
     }
@@ -200,6 +206,7 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
 void Errands::fold_row(Errand& errand, overlay::Matrix& matrix) const {
   const size_t columns = request_.targets_size();
   const size_t exits = errand.exits;
+  for (const size_t pair : errand.reached) set_reached(pair, matrix);
   for (size_t column = 0; column < columns; ++column) {
     Way best;
     for (size_t exit = 0; exit < exits; ++exit) {

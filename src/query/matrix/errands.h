@@ -15,8 +15,10 @@ class Errands {
   // Null if no source has a `via`. It adds those further sources to `sources`, and starts each driver who is just past
   // its first stop at that stop.
   static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources);
-  Errands(const v1::MatrixRequest& request, const map::SnapRule& rule) : request_(request), rule_(rule) {}
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers,
+                                     std::span<const map::Snap> targets, Side& sources);
+  Errands(const map::Map& map, const v1::MatrixRequest& request, const map::SnapRule& rule)
+      : map_(map), request_(request), rule_(rule) {}
 
   // Call it before solving.
   void plan_legs(const overlay::Costs& costs, bool measures);
@@ -61,29 +63,33 @@ class Errands {
     size_t exits = 0;
     // The first of the further sources, which are those stops.
     size_t first_row = 0;
+    // The pairs of those sources whose targets lie just behind them, and so are reached already.
+    std::vector<size_t> reached;
     // Whether it is a plain and held DropOff, and then what that has found.
     bool is_drop_off = false;
     std::optional<overlay::ChosenStop> best;
     // For each point, from each stop of the one before it to each of its own. A DropOff gets them only if it fails.
     std::vector<PairTimes> legs;
-    // Whether the first of those has a row for each stop, as start_for() gives them, in place of one for the driver.
+    // The first of those has a row for the driver. If this is set, it has one before that for each stop, as start_for()
+    // gives them, and the driver's own stands for the later passes.
     bool has_row_a_stop = false;
     // The last stop of each way that a target is reached by. Before version 7 of placing it has only the first.
     ShortList<size_t, 2> chosen;
   };
 
-  static void add_rows(const map::Map& map, Errand& errand, Side& sources);
+  void add_rows(Errand& errand, std::span<const map::Snap> targets, Side& sources) const;
   // Whether some position of the driver may not go to this first stop, as it is at another way to pass that point.
-  bool is_made_earlier(const map::Map& map, const Errand& errand, const Stop& stop) const;
+  bool is_made_earlier(const Errand& errand, const Stop& stop) const;
   void add_legs(const overlay::Costs& costs, Errand& errand) const;
   // Takes the times of the matrix's own search. One that fails gets its legs.
   void solve_drop_offs(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
   void take_best(Errand& errand, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) const;
-  static void find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
-                        std::vector<Coordinate>& passed);
+  void find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
+                 std::vector<Coordinate>& passed) const;
   void fold_row(Errand& errand, overlay::Matrix& matrix) const;
   const Errand& errand_of(int source) const;
 
+  const map::Map& map_;
   const v1::MatrixRequest& request_;
   const map::SnapRule& rule_;
   // The errands are sorted by source, so that errand_of() can use a binary search.

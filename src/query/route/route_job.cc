@@ -100,17 +100,30 @@ void RouteJob::add_legs() {
   for (size_t from = 0; from < stops_.size(); ++from) {
     const std::span<const Stop> next =
         std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point);
-    const bool may_be_at_stop = from == 0 && next.size() > 1 && has_level_4_ && !follows_stop_;
-    for (const Stop& to : next) {
-      Side source{overlay::Direction::kFromSource};
-      may_be_at_stop ? source.add(map_, start_for(map_, stops_[from].departure, next, to))
-                     : stops_[from].add_to(map_, source);
-      legs_.push_back({.from = from,
-                       .to = static_cast<size_t>(&to - stops_.data()),
-                       .source = std::move(source),
-                       .target = side_of(to, overlay::Direction::kToTarget)});
-    }
+    for (const Stop& to : next) add_legs_to(to, from, next);
   }
+}
+
+void RouteJob::add_legs_to(const Stop& to, size_t from, std::span<const Stop> next) {
+  constexpr overlay::Direction kLeaving = overlay::Direction::kFromSource;
+  const auto add = [&](Side&& source, bool is_later_pass) {
+    legs_.push_back({.from = from,
+                     .to = static_cast<size_t>(&to - stops_.data()),
+                     .source = std::move(source),
+                     .target = side_of(to, overlay::Direction::kToTarget),
+                     .is_later_pass = is_later_pass});
+  };
+  const Stop& own = stops_[from];
+  if (has_level_4_ && (from > 0 || follows_stop_)) {
+    if (const std::optional<map::Position> behind = reached_behind(map_, own, to))
+      return add({map_, {&*behind, 1}, own.snap.place, kLeaving}, false);
+  } else if (has_level_4_ && next.size() > 1) {
+    const map::Snap start = start_for(map_, own.departure, next, to);
+    if (start.placed()) add({map_, {&start, 1}, kLeaving}, false);
+    if (start.count < own.departure.count) add(side_of(own, kLeaving), true);
+    return;
+  }
+  add(side_of(own, kLeaving), false);
 }
 
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
@@ -187,7 +200,6 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
     if (line_) return true;
   }
   for (Leg& leg : legs_) {
-    if (leg.source.parts().empty()) continue;
     if (!find_here(costs, search, leg)) return false;
     if (leg.route && needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
   }
@@ -216,7 +228,6 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
     co_return Result<>{};
   }
   for (Leg& leg : legs_) {
-    if (leg.source.parts().empty()) continue;
     const Result<> found = co_await find(costs_, regions, leg);
     if (!found) co_return found;
     if (!leg.route || !needs_times()) continue;
@@ -251,7 +262,7 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   int reached = 0;
   for (const Leg& leg : legs_) {
     if (!leg.route || !arrivals[leg.from]) continue;
-    const Arrival arrival = arrivals[leg.from]->then(leg.route->time_ms, stops_[leg.to].is_shut_in);
+    const Arrival arrival = arrivals[leg.from]->then(leg.route->time_ms, stops_[leg.to].is_shut_in, leg.is_later_pass);
     if (arrival.beats(arrivals[leg.to])) {
       arrivals[leg.to] = arrival;
       last_legs[leg.to] = &leg;
@@ -357,6 +368,7 @@ std::vector<Way> RouteJob::ways() {
     Way& way = ways.emplace_back(Way{stops_[leg.to], leg.route, leg.first_copy, leg.weights});
     if (!leg.route) continue;
     way.ends_on_closed_road = map::is_closed(map_, costs_.barriers, map_.original_of(leg.route->target.segment));
+    way.is_later_pass = leg.is_later_pass;
     way.shut_ways = shut_ways_on(leg);
     way.start = start_of(leg);
     list_points(std::array{&leg}, way.listed);

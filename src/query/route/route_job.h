@@ -22,6 +22,8 @@ struct Way {
   size_t first_copy = SIZE_MAX;
   std::vector<map::Weight> weights;
   bool ends_on_closed_road = false;
+  // start_for() explains this.
+  bool is_later_pass = false;
   std::vector<int64_t> shut_ways;
   RouteStart start;
   // It has only `moved` and `off_road`.
@@ -98,9 +100,13 @@ class RouteJob {
     std::vector<map::Weight> weights;
     // If it has copies, the time up to them.
     uint32_t to_gate_ms = 0;
+    // start_for() explains this.
+    bool is_later_pass = false;
   };
 
   void add_legs();
+  // Takes an index into `stops_`, and the ways to pass the next point.
+  void add_legs_to(const Stop& to, size_t from, std::span<const Stop> next);
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // Both find the leg's route, as solve_here() and solve() do all.
   static bool find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg);

@@ -34,9 +34,15 @@ using Stops = ShortList<Stop, 2>;
 void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool goes_straight, MovedPoints& moved,
                   Stops& stops);
 
-// The positions from which a driver may go to one of the `stops`, which are the ways to pass the first waypoint. A
-// position that is at that waypoint makes it at once, and not on a later pass. That holds from version 7 of placing on.
+// The positions from which a driver goes to one of the `stops`, which are the ways to pass the first waypoint. A
+// position that is at that waypoint makes it at once. It makes it on a *later pass* only if the trip cannot go on
+// otherwise. That holds from version 7 of placing on.
 map::Snap start_for(const map::Map& map, const map::Snap& driver, std::span<const Stop> stops, const Stop& stop);
+
+// Where a car that leaves a stop has reached the next point, if that is just behind it. The leg then starts and ends
+// there. That holds from version 7 of placing on.
+std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const Stop& next);
+std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const map::Snap& end);
 
 // How a tour's vehicle has come to a stop, under the barriers of the leg that led there.
 struct MadeStop {
@@ -56,14 +62,15 @@ map::Snap off_closed_road(const map::Map& map, const map::MapBarriers& barriers,
 
 // A way to have come to a stop.
 struct Arrival {
-  Arrival then(uint32_t leg_ms, bool ends_shut_in) const {
-    return {shut_in_stops + int{ends_shut_in}, time_ms + leg_ms, stops_ms + time_ms};
+  Arrival then(uint32_t leg_ms, bool ends_shut_in, bool is_later_pass = false) const {
+    return {shut_in_stops + int{ends_shut_in}, has_later_pass || is_later_pass, time_ms + leg_ms, stops_ms + time_ms};
   }
-  // The best makes the most stops where they were asked for, and is then the fastest.
+  // The best makes the most stops where they were asked for, has no later pass if it can, and is then the fastest.
   bool beats(const std::optional<Arrival>& other) const { return !other || rank() < other->rank(); }
-  std::tuple<int, uint64_t, uint64_t> rank() const { return {-shut_in_stops, time_ms, stops_ms}; }
+  std::tuple<int, bool, uint64_t, uint64_t> rank() const { return {-shut_in_stops, has_later_pass, time_ms, stops_ms}; }
 
   int shut_in_stops = 0;
+  bool has_later_pass = false;
   uint64_t time_ms = 0;
   // The sum of the times to the stops before, so that one which is passed twice is made at the first pass.
   uint64_t stops_ms = 0;

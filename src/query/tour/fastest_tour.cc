@@ -30,7 +30,8 @@ class Visits {
       // One that this vehicle cannot get to takes its place in the order too, as that breaks ties.
       if (own == by_stop_.end()) own = by_stop_.insert(own, {way.stop, nullptr});
       if (!way.route) continue;
-      const Arrival arrival = (before ? before->arrival : Arrival{}).then(way.route->time_ms, way.stop.is_shut_in);
+      const Arrival arrival =
+          (before ? before->arrival : Arrival{}).then(way.route->time_ms, way.stop.is_shut_in, way.is_later_pass);
       if (own->second && !arrival.beats(own->second->arrival)) continue;
       const int64_t arrives_ms = leaves_ms + way.route->time_ms;
       own->second = std::make_shared<Visit>(before, std::move(way), notes_of(reply), arrival, arrives_ms);

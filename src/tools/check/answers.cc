@@ -178,9 +178,9 @@ class Checker {
       Positions departures;
       bool arrives = false;
       const std::vector<Stop> stops = stops_for(request, i + 1);
+      if (i > 0) starts = with_points_behind(map_, std::move(starts), stops, rule_);
       for (const Stop& stop : stops) {
         if (!is_among(stated.end(), stop.arrivals)) continue;
-        if (i == 0 && !is_among(stated.start(), starts_to(stop, stops, starts, rule_))) continue;
         arrives = true;
         std::ranges::copy(stop.departures, std::back_inserter(departures));
       }
@@ -313,9 +313,9 @@ class Checker {
   // Past all points.
   Fastest fastest(const v1::RouteRequest& request) {
     if (request.points().empty()) return {};
-    // Less one for each shut-in stop, and then the time.
+    // The flaws, and then the time.
     using Cost = std::pair<int, int64_t>;
-    static constexpr Cost kNever{1, 0};
+    static constexpr Cost kNever{INT_MAX, 0};
     struct Car {
       void offer(Cost other, Lengths its_lengths) {
         if (other < cost) *this = {departures, other};
@@ -332,11 +332,17 @@ class Checker {
       const std::vector<Stop> stops = stops_for(request, i);
       for (const Stop& stop : stops) {
         Car best{stop.departures};
-        for (const auto& [departures, before, lengths] : cars) {
-          const Positions starts = i == 1 ? starts_to(stop, stops, departures, rule_) : departures;
+        const auto drive = [&](const Car& car, const Positions& starts, bool comes_back) {
           const Fastest leg = dijkstra_.fastest(weights_, {&starts, 1}, {&stop.arrivals, 1}).front();
-          if (leg.time_ms != kNoAnswer)
-            best.offer({before.first - int{stop.is_shut_in}, before.second + leg.time_ms}, lengths.then(leg.lengths));
+          if (leg.time_ms == kNoAnswer) return;
+          best.offer({car.cost.first + flaws_of(stop, comes_back), car.cost.second + leg.time_ms},
+                     car.lengths.then(leg.lengths));
+        };
+        for (const Car& car : cars) {
+          const Positions starts = i == 1 ? starts_to(stop, stops, car.departures, rule_)
+                                          : with_points_behind(map_, car.departures, {&stop, 1}, rule_);
+          drive(car, starts, false);
+          if (starts.size() < car.departures.size()) drive(car, car.departures, true);
         }
         if (best.cost != kNever) arrived.push_back(std::move(best));
       }

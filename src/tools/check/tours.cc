@@ -56,11 +56,11 @@ class TourChecker {
     const Cost stated = std::ranges::min(own, {}, &Car::cost).cost;
     const Cost least = cars.empty() ? Cost{0, kNoAnswer} : std::ranges::min(cars, {}, &Car::cost).cost;
     if (stated == least) return {};
-    return error(Code::kDataLoss, "answered {} ms with {} shut-in stops, but Dijkstra finds {} ms with {}",
-                 stated.second, -stated.first, least.second, -least.first);
+    return error(Code::kDataLoss, "answered {} ms with {} flaws in its stops, but Dijkstra finds {} ms with {}",
+                 stated.second, stated.first, least.second, least.first);
   }
 
-  // Less one for each shut-in stop, and then the time of driving.
+  // The flaws, and then the time of driving.
   using Cost = std::pair<int, int64_t>;
   // A vehicle that has come to a point.
   struct Car {
@@ -110,7 +110,7 @@ class TourChecker {
     if (std::ranges::none_of(stops(leg, metric), [&](const Stop& one) { return are_alike(one, car.stop); }) ||
         std::ranges::any_of(car.stop.arrivals, has_closed))
       return std::nullopt;
-    return car.stop.departures;
+    return with_points_behind(map_, car.stop.departures, stops(leg + 1, metric), rule_);
   }
 
   bool is_closed(const snapshot::Conditions& conditions, map::Position at) const {
@@ -122,17 +122,17 @@ class TourChecker {
     std::vector<Positions> ends;
     for (const Stop& stop : stops(leg + 1, metric)) ends.push_back(stop.arrivals);
     const auto conditions = under_(metric);
-    std::vector<int64_t> times = dijkstra_.matrix(Weights{*conditions}, {&from, 1}, ends);
+    const std::vector<int64_t> times = dijkstra_.matrix(Weights{*conditions}, {&from, 1}, ends);
     std::vector<Car> arrived;
     for (size_t at = 0; at < times.size(); ++at) {
       const Stop& stop = stops(leg + 1, metric)[at];
-      if (const Positions own = leg == 0 ? starts_to(stop, stops(1, metric), from, rule_) : from; own != from)
-        times[at] = dijkstra_.matrix(Weights{*conditions}, {&own, 1}, {&stop.arrivals, 1}).front();
-      if (times[at] == kNoAnswer) continue;
-      arrived.push_back({stop,
-                         metric,
-                         {car.cost.first - int{stop.is_shut_in}, car.cost.second + times[at]},
-                         leaves_ms(leg, car) + times[at]});
+      const auto add = [&](int64_t ms, bool comes_back) {
+        const Cost cost{car.cost.first + flaws_of(stop, comes_back), car.cost.second + ms};
+        if (ms != kNoAnswer) arrived.push_back({stop, metric, cost, leaves_ms(leg, car) + ms});
+      };
+      const Positions own = leg == 0 ? starts_to(stop, stops(1, metric), from, rule_) : from;
+      if (own != from) add(dijkstra_.matrix(Weights{*conditions}, {&own, 1}, {&stop.arrivals, 1}).front(), false);
+      add(times[at], own != from);
     }
     return arrived;
   }
