@@ -454,6 +454,16 @@ TEST_P(WeekTest, AnOfferThatDoesNotFitChangesNothing) {
   EXPECT_EQ(seal(kNextMondayMs, {}, &offered).week.generation(), 0);
 }
 
+TEST_P(WeekTest, AnOfferThatCameTwiceIsTakenAgainIfItsSealWasNotCommitted) {
+  pb::SealRequest request;
+  request.set_level(GetParam());
+  const pb::Week offered = week_of(cars(kMondayMs, 5, 5));
+  for (int copy = 0; copy < 2; ++copy) *request.add_offered_weeks() = offered;
+  WeekKeeper keeper{town_.map(), kRegion};
+  for (int round = 0; round < 2; ++round)
+    EXPECT_EQ(seal_week(keeper, request, {}, kNextMondayMs, store_).week.offers_size(), 1) << round;
+}
+
 TEST_P(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
   pb::SealRequest request;
   request.set_level(GetParam());

@@ -172,10 +172,12 @@ bool WeekKeeper::has_all(std::span<const store::BlobHash> hashes) const {
 
 std::vector<const Stored*> WeekKeeper::offers_due(const Request& request, const Stored& stored) {
   std::vector<const Stored*> due;
+  std::set<uint64_t> marks;
   for (const std::set<uint64_t> refused = std::exchange(refused_, {}); const Stored& offer : request.offered_weeks()) {
     const uint64_t mark = mark_of_offer(offer);
     if (refused.contains(mark)) refused_.insert(mark);
-    if (offer.losses() != stored.losses()) continue;
+    // A second copy would be refused, and with it the first if this seal is not committed.
+    if (offer.losses() != stored.losses() || !marks.insert(mark).second) continue;
     // An order to reset may rest on an old snapshot, so the week itself decides whether it is damaged.
     if (offer.is_reset() ? stored.has_damage() || stored.unreadable()
                          : !refused.contains(mark) && !has_taken(stored, offer) && has_all(snapshot::blobs_of(offer)))
