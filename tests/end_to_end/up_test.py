@@ -86,6 +86,16 @@ class Up(unittest.TestCase):
         self.assertEqual(process.wait(PATIENCE_S), 0)
         return self.up(*more)
 
+    def test_a_lone_ingest_node_comes_up_with_fewer_query_nodes_after_a_reboot(self):
+        self.up_words += ["--ingest", 1]
+        first = self.up()
+        first.terminate()
+        self.assertEqual(first.wait(PATIENCE_S), 0)
+        Path(f"/dev/shm/kestrel-{os.geteuid()}{self.data.resolve()}/ingest-0/anchor").unlink()
+        self.up_words[self.up_words.index("--query") + 1] = 1
+        self.up()
+        self.assertEqual(post(self.url, "Matrix", self.matrix)[0], 200)
+
     def test_it_comes_up_with_a_drained_node(self):
         self.up_words[-1] = 3
         first = self.up()

@@ -42,6 +42,12 @@ std::vector<std::string> share_of_memory(const LaunchOptions& options) {
   return {"--max-segments", std::to_string(std::max(options.largest_region, options.max_segments / options.query))};
 }
 
+// After a reboot, a lone ingest node waits for most of its last query nodes to vouch for its disk. Those share that
+// disk here, so they know no better.
+bool has_left_out_witnesses(const LaunchOptions& options) {
+  return options.ingest == 1 && std::filesystem::exists(options.data / fmt::format("query-{}", options.query));
+}
+
 std::vector<std::string> command_line(const Process& process, const pb::LocalCluster& cluster,
                                       const LaunchOptions& options) {
   std::vector<std::string> argv{options.program};
@@ -51,6 +57,7 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
   add(options.node_flags);
   if (process.role() == "query") add(share_of_cores(options));
   if (process.role() == "query") add(share_of_memory(options));
+  if (process.role() == "ingest" && has_left_out_witnesses(options)) add({"--trust-disk"});
   if (process.role() != "traffic")
     add({"--anchor", std::filesystem::path{process.data()}.parent_path() / "anchors" / process.name()});
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
