@@ -69,6 +69,29 @@ TEST(CalendarSteps, StartAndEndNoClosureForGood) {
   }
 }
 
+TEST(CalendarSteps, LetNoSwitchReopenAClosureThatTheyHaveSetAside) {
+  SimulatedCluster cluster{1};
+  cluster.world.run_for(25s);
+  snapshot::pb::OrderMapRequest order;
+  order.set_stage(SimulatedCluster::shorter_map().id());
+  value_or_fail(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+  const map::Map& map = SimulatedCluster::map();
+  v1::SetOverrideRequest request;
+  request.set_name("works");
+  request.set_start_unix_ms(cluster.query->unix_ms());
+  request.set_duration_s(60);
+  request.set_close(true);
+  request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(14)).road).osm_way);
+  value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, request));
+  for (simulation::Machine* node : cluster.ingest) node->step_calendar(2h);
+  cluster.world.run_for(15s);
+  ASSERT_EQ(cluster.newest()->manifest.overrides().lapsed_size(), 1);
+  order.set_switch_to(SimulatedCluster::shorter_map().id());
+  EXPECT_FALSE(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+  cluster.world.run_for(1min);
+  EXPECT_TRUE(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+}
+
 // The oracle is the simulator's true time. Closures are set, and all ingest nodes go down, whatever the clocks say, but
 // for the one story that no cluster can tell from a longer outage: see journal/override-lifetimes.md.
 class Lifetimes : public testing::TestWithParam<uint64_t> {

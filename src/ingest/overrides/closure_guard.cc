@@ -46,8 +46,13 @@ std::string ClosureGuard::outcome_of(const pb::MapOrder& order, pb::Manifest ord
 net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
   const Result<pb::Manifest> manifest = co_await with_acknowledged();
   if (!manifest) co_return error_of(manifest);
+  std::vector<pb::Override> entries{manifest->overrides().overrides().begin(), manifest->overrides().overrides().end()};
+  // Only the calendar has ended these, so they hold again if it is put back.
+  std::ranges::copy_if(manifest->overrides().lapsed(), std::back_inserter(entries), [&](const pb::Override& entry) {
+    return entry.end_stamp_ms() > manifest->timeline().noted_stamp_ms();
+  });
   std::vector<std::string> reopened;
-  for (const pb::Override& entry : manifest->overrides().overrides()) {
+  for (const pb::Override& entry : entries) {
     if (!snapshot::is_active(entry) || !snapshot::may_close(entry)) continue;
     // It may have been set on a map that this node has yet to hear is served.
     const bool is_known = entry.fits().empty() || snapshot::find_fit(entry, manifest->map()) != nullptr;
