@@ -196,7 +196,7 @@ void Places::pass_time(Stamp now) {
       for (int64_t at = 0; at < std::min(minutes, std::ssize(open)); ++at)
         place.settled.settle(first_open_minute() + at, std::span{open}.subspan(at), place.set_drivers);
     }
-    arrivals_ = {};
+    arrivals_.clear();
   }
   now_ = std::max(now_, now);
 }
@@ -304,8 +304,9 @@ Arrivals Places::arrivals_in(std::span<const Square> squares) {
   for (const Square square : squares) {
     const SquareCensus* const census = census_.find(square);
     if (census == nullptr) continue;
-    if (!arrivals_.contains(square)) arrivals_[square] = {*census, slot_at(now())};
-    total.add(arrivals_[square]);
+    std::shared_ptr<const Arrivals>& arrivals = arrivals_[square];
+    if (arrivals == nullptr) arrivals = std::make_shared<Arrivals>(*census, slot_at(now()));
+    total.add(*arrivals);
   }
   return total;
 }
@@ -421,7 +422,7 @@ void Places::close_round() {
 
   heard_.clear();
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
-  arrivals_ = {};
+  arrivals_.clear();
   for (auto& [key, square] : census_)
     square.forget_before(now() - kFreshS, (now() / 60 - Arrivals::kMinutes) * 60 / kTickS);
   census_.erase_if([](const SquareCensus& square) { return square == SquareCensus{}; });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -251,7 +252,7 @@ class Places {
   FixRate fix_rate_;
   bool has_learned_earlier_ = false;
   // These follow from the census. They are found when first needed, and dropped before it changes.
-  BySquare<Arrivals> arrivals_;
+  BySquare<std::shared_ptr<const Arrivals>> arrivals_;
 
   Stamp now_;
   // The census lacks sightings up to this second that an earlier owner had.

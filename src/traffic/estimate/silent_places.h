@@ -13,7 +13,7 @@ namespace kestrel::traffic {
 // those places on a segment has got through its jam, wherever its trip began or ended. Borrows the corridors.
 class SilentPlaces {
  public:
-  SilentPlaces(const Corridors& corridors, std::vector<uint32_t> indexes);
+  SilentPlaces(const Corridors& corridors, std::span<const uint32_t> indexes);
 
   // Takes every spell, and the present time.
   void add(const Spell& spell, int32_t now);
@@ -28,9 +28,16 @@ class SilentPlaces {
     int32_t until = INT32_MIN;
   };
 
+  // It has a bit for each of kBlockItems segments. Those that are set have extents, in order from `first` on.
+  struct Block {
+    uint64_t present = 0;
+    uint32_t first = 0;
+  };
+
+  std::optional<size_t> place_of(uint32_t index) const;
+
   const Corridors& corridors_;
-  // They are in order, and each has an extent.
-  std::vector<uint32_t> indexes_;
+  std::vector<Block> blocks_;
   std::vector<Extent> extents_;
 };
 

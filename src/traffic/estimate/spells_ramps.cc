@@ -57,7 +57,7 @@ void Spells::weigh_doubted() {
   const auto is_partial = [](const Doubted& one) { return one.pass.is_partial(); };
   std::vector<uint32_t> indexes;
   for (const Doubted& one : doubted_ | std::views::filter(is_partial)) indexes.push_back(one.crossing.index);
-  SilentPlaces places{corridors_, std::move(indexes)};
+  SilentPlaces places{corridors_, indexes};
   for (const Entry& entry : entries_) places.add(entry.spell, now());
   for (const auto& [pass, crossing] : doubted_ | std::views::filter(is_partial)) {
     const std::optional<Passer> passer = places.passer_through(pass, crossing.index, crossing.passer);
