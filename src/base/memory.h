@@ -28,7 +28,7 @@ uint64_t allocated_bytes(const std::filesystem::path& root = "/");
 // The rest is divided by what each has allocated, so it is enough for all who ask at the same moment.
 int64_t spare_memory_bytes(const std::filesystem::path& root = "/");
 
-// Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so it is for rare occasions.
+// Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so call it seldom.
 void release_free_memory();
 
 // From now on, a large block goes back to the system when it is freed. By default the C library keeps up to 32 MB each.

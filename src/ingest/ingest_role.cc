@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ingest/heap_keeper.h"
 #include "ingest/pipeline.h"
 #include "net/loop_thread.h"
 #include "store/rocks_disk.h"
@@ -51,6 +52,7 @@ struct IngestRole::Parts {
                                     anchor_in_memory.get())),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
+        heap(pipeline_thread.loop(), *workers, options.max_memory),
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
                   Secrets{options.credentials.token, options.previous_secret}, options.voter,
@@ -72,6 +74,7 @@ struct IngestRole::Parts {
   std::unique_ptr<store::Disk> disk;
   store::Replica replica;
   std::unique_ptr<Workers> workers;
+  HeapKeeper heap;
   Pipeline pipeline;
 };
 

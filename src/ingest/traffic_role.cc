@@ -1,7 +1,6 @@
 #include "ingest/traffic_role.h"
 
-#include "base/large_blocks.h"
-#include "base/memory.h"
+#include "ingest/heap_keeper.h"
 #include "ingest/owner/owners.h"
 #include "net/loop_thread.h"
 #include "snapshot/spreading/feed.h"
@@ -13,19 +12,11 @@ struct TrafficRole::Parts {
       : thread("traffic", options.credentials),
         store(thread.loop(), directory.ingest_urls()),
         workers(make_worker_threads(options.threads)),
+        heap(thread.loop(), *workers, options.max_memory),
         owners(thread.loop(), router, maps, store, *workers, directory, directory.self().url(), options.usual,
                options.max_memory),
-        feed(thread.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
+        feed(thread.loop(), {directory.ingest_urls(), &directory, directory.self().name(), /*recent=*/1}),
         scope(thread.loop()) {
-    // Otherwise each thread would keep the largest vectors that it has ever made.
-    return_large_blocks_at_once();
-    // A round's large arrays fit in a sixteenth of the node's memory. They give way as that runs short.
-    scope.every(1s, [most = options.max_memory] {
-      const MemoryUse use = memory_use();
-      const uint64_t limit = std::min<uint64_t>(use.limit, most);
-      const uint64_t left = std::min(use.available, limit - std::min(limit, use.allocated));
-      keep_large_blocks(std::min(use.allocated / 16, left / 4));
-    });
     feed.serve(router);
     directory.add_reporter([this, follows_none = options.follows_none](cluster::pb::Report& report) {
       owners.add_to(report);
@@ -42,8 +33,9 @@ struct TrafficRole::Parts {
   net::LoopThread thread;
   store::StoreClient store;
   std::unique_ptr<Workers> workers;
+  HeapKeeper heap;
   Owners owners;
-  // For word of the maps, and for tools that ask this node for snapshots.
+  // For word of the maps, and for tools that ask this node for snapshots. The ingest nodes have the earlier ones.
   snapshot::Feed feed;
   net::Scope scope;
 };

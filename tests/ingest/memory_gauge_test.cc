@@ -36,22 +36,5 @@ TEST_F(SettledGauge, GivesARegionThatHasGoneTimeToReleaseItsMemory) {
   EXPECT_EQ(releases, 1);
 }
 
-TEST_F(SettledGauge, HasWhatAFaultNeededReleasedOnceItIsFreeAndNothingInCalm) {
-  const auto releases_in = [&](int seconds, uint64_t allocated) {
-    int releases = 0;
-    for (int second = 0; second < seconds; ++second) {
-      cost_with(10, 10, allocated + 100 * (second % 2));
-      releases += gauge.has_memory_to_release() ? 1 : 0;
-    }
-    return releases;
-  };
-  releases_in(200, 800);
-  EXPECT_EQ(releases_in(600, 800), 0);
-  releases_in(80, 2000);
-  EXPECT_EQ(releases_in(30, 2000), 2);
-  releases_in(30, 800);
-  EXPECT_EQ(releases_in(600, 800), 0);
-}
-
 }  // namespace
 }  // namespace kestrel::ingest

@@ -130,6 +130,32 @@ TEST(Feed, ASnapshotThatComesWithNoAgesIsAsOldAsTheOneBeforeIt) {
   EXPECT_LE((*later)->freshness[RegionId{0}].as_of().value_or(Instant::max()), then);
 }
 
+TEST(Feed, HoldsNoMoreSnapshotsThanItIsAskedTo) {
+  std::atomic<SnapshotId> newest = 6;
+  net::Router router;
+  router.handle(kWatch, [&](const auto& call) {
+    const Snapshot heard = of_one_region(newest, {BootClock::now(), BootClock::now()});
+    pb::News news;
+    news.set_manifest(heard.manifest.SerializeAsString());
+    *news.add_ages() = to_ages(heard.freshness[RegionId{0}], BootClock::now());
+    call.reply(news);
+  });
+  net::Server source{{}};
+  source.start(router);
+
+  net::LoopThread thread{"feed"};
+  const Feed feed{thread.loop(), {.source_urls = {source.url()}, .recent = 1}};
+  const auto has_heard = [&] { return feed.newest() && feed.newest()->id() == newest; };
+  for (int tries = 0; !has_heard() && tries < 6000; ++tries) std::this_thread::sleep_for(10ms);
+  const std::weak_ptr<const Snapshot> earlier = feed.newest();
+  ++newest;
+  for (int tries = 0; !has_heard() && tries < 6000; ++tries) std::this_thread::sleep_for(10ms);
+  thread.stop();
+  source.stop();
+  EXPECT_TRUE(has_heard());
+  EXPECT_TRUE(earlier.expired());
+}
+
 // Fetches the borders of 100 regions.
 int calls_for_borders(bool source_knows_bundles) {
   Snapshot snapshot;

@@ -3,29 +3,12 @@
 #include <algorithm>
 
 namespace kestrel::ingest {
-namespace {
-
-// A gap in the feed takes memory for 75 s.
-constexpr int kSwollenForS = 120;
-constexpr uint64_t kReleaseEveryS = 15;
-
-}  // namespace
-
-bool MemoryGauge::has_memory_to_release() const {
-  return recent_segments_[2] > recent_segments_[1] || (swollen_for_s_ > 0 && seconds_ % kReleaseEveryS == 0);
-}
 
 cluster::pb::OwnerMemory MemoryGauge::measure(const Holdings& held, const MemoryUse& use) {
   recent_segments_.push_front(held.segments);
   const uint64_t most_segments = *std::max_element(recent_segments_.begin(), recent_segments_.end());
   base_bytes_ = most_segments == 0 ? use.allocated : std::min(base_bytes_, use.allocated);
   const uint64_t allocated = use.allocated - base_bytes_;
-
-  // A round's own ups and downs are smaller.
-  const bool has_grown = held.segments > 0 && use.allocated > least_bytes_ + least_bytes_ / 10;
-  least_bytes_ = has_grown ? use.allocated : std::min(least_bytes_, use.allocated);
-  swollen_for_s_ = has_grown ? kSwollenForS : std::max(swollen_for_s_ - 1, 0);
-  ++seconds_;
 
   // While regions come and go, the total only bounds the cost.
   const auto shared_by = [&](uint64_t segments) {

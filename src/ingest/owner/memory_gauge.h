@@ -21,10 +21,9 @@ class MemoryGauge {
  public:
   // Call it once a second.
   cluster::pb::OwnerMemory measure(const Holdings& held, const MemoryUse& use);
-  // Whether the heap's free pages should go back to the system now, as they count as allocated until then. So they
-  // should when a region went a moment ago and its last jobs will have ended, and now and then after the process has
-  // grown, as what a replay, a backlog or a gap in the feed needed is soon freed.
-  bool has_memory_to_release() const;
+  // Whether a region went a moment ago, and its last jobs will have ended. The heap's free pages should then go back to
+  // the system at once, as they count as allocated until then.
+  bool has_memory_to_release() const { return recent_segments_[2] > recent_segments_[1]; }
 
  private:
   // The newest first. A region's memory may outlast it by this many seconds.
@@ -32,10 +31,6 @@ class MemoryGauge {
   // What the process had allocated when it last had no region.
   uint64_t base_bytes_ = 0;
   double bytes_per_segment_ = 0;
-  // The least that it has had allocated since it last grew, and for how many more seconds that growth may be undone.
-  uint64_t least_bytes_ = 0;
-  int swollen_for_s_ = 0;
-  uint64_t seconds_ = 0;
 };
 
 }  // namespace kestrel::ingest

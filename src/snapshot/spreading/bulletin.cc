@@ -11,7 +11,6 @@
 namespace kestrel::snapshot {
 namespace {
 
-constexpr size_t kRecentSnapshots = 48;
 constexpr Duration kHoldWatch = 1s;
 // Also the most that one hop can add to an age.
 constexpr Duration kWatchTimeout = 3s;
@@ -63,8 +62,8 @@ void inherit_ages(const Snapshot& earlier, Snapshot& later) {
 
 }  // namespace
 
-Bulletin::Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources)
-    : find_sources_(std::move(sources)), scope_(loop) {
+Bulletin::Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources, size_t recent)
+    : find_sources_(std::move(sources)), most_recent_(recent), scope_(loop) {
   scope_.every(1s, [this] { update_sources(); });
 }
 
@@ -126,7 +125,7 @@ void Bulletin::post(Snapshot snapshot) {
 
   std::unique_lock lock{mutex_};
   recent_.push_back(posted);
-  if (recent_.size() > kRecentSnapshots) recent_.pop_front();
+  if (recent_.size() > most_recent_) recent_.pop_front();
   const auto listeners = listeners_;
   lock.unlock();
 

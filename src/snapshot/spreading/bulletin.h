@@ -20,15 +20,17 @@ namespace kestrel::snapshot {
 // Belongs to its loop, apart from the constructor, serve(), newest() and on_newest().
 class Bulletin {
  public:
-  // `sources` is asked on the loop, about once a second.
-  Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources);
+  static constexpr size_t kRecent = 48;
+
+  // `sources` is asked on the loop, about once a second. It holds the last `recent` snapshots.
+  Bulletin(net::Loop& loop, std::function<std::vector<std::string>()> sources, size_t recent = kRecent);
 
   // Adds the handler that answers Watch calls.
   void serve(net::Router& router);
 
   SnapshotPtr newest() const;
   void on_newest(std::function<void(const SnapshotPtr&)> listener);
-  // Null unless it is one of the last few dozen.
+  // Null unless it is one of those that are held.
   SnapshotPtr recent(SnapshotId id) const;
   // Those that are still held between two ids.
   std::vector<SnapshotPtr> between(SnapshotId after, SnapshotId before) const;
@@ -58,6 +60,7 @@ class Bulletin {
   void answer(const Watcher& watcher);
 
   const std::function<std::vector<std::string>()> find_sources_;
+  const size_t most_recent_;
   std::map<std::string, Source> sources_;
   std::map<uint64_t, Watcher> watchers_;
   uint64_t watchers_seen_ = 0;

@@ -58,7 +58,8 @@ net::Task<> fulfil(net::Task<T> task, std::promise<T> promise) {
 
 struct Feed::Parts {
   Parts(net::Loop& loop, const FeedOptions& options)
-      : bulletin(loop, [options] { return current_sources(options); }),
+      : bulletin(
+            loop, [options] { return current_sources(options); }, options.recent.value_or(Bulletin::kRecent)),
         origin(loop, bulletin, options.views, options.self_name),
         relay(loop, bulletin, origin),
         scope(loop) {}

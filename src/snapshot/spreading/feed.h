@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct FeedOptions {
   // Optional, and borrowed. With both, the feed follows changes of ingest nodes and shares fetching with its peers.
   const cluster::ViewSource* views = nullptr;
   std::string self_name;
+  // How many of the latest snapshots it holds, if not the usual few dozen. Each has every place of the whole map.
+  std::optional<size_t> recent;
 };
 
 // Hears of each committed snapshot within a round trip, and fetches its parts. Every method may be called
