@@ -5,7 +5,6 @@ import subprocess
 import unittest
 
 from harness import ClusterTest, command, connect, get, wait_for
-from known_bug import expect_known_bug
 
 
 class StoppingNode(ClusterTest):
@@ -34,7 +33,7 @@ class StoppingNode(ClusterTest):
         self.assertFalse(is_told_to_move(numbered, {"Kestrel-Call": "1"}))
         node.terminate()
         wait_for("the plain caller to be told", lambda: is_told_to_move(plain, {}))
-        expect_known_bug("stopping-node-cuts-numbered-calls", is_told_to_move(numbered, {"Kestrel-Call": "2"}))
+        self.assertTrue(is_told_to_move(numbered, {"Kestrel-Call": "2"}))
 
 
 if __name__ == "__main__":

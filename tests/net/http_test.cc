@@ -135,6 +135,19 @@ TEST_F(HttpTest, ALeavingNodeSendsACallerAwayButNotAgainAtOnce) {
   EXPECT_GE(BootClock::now() - start, 1s);
 }
 
+TEST_F(HttpTest, ALeavingNodeWaitsForANumberedCallAndSendsItsCallerAway) {
+  RawClient client{url};
+  client.send(post("{}", "Kestrel-Call: 1\r\n", kHold.path));
+  const TextCall held = echo.held.get_future().get();
+  echo.server.begin_leaving();
+  auto left = std::async([&] { echo.server.finish_plain_calls(kPatience); });
+  EXPECT_THAT(client.send(post(kTwo, "Kestrel-Call: 2\r\n")).read(kTwo), HasSubstr("Connection: close"));
+  EXPECT_EQ(left.wait_for(300ms), std::future_status::timeout);
+  held.reply(text("one"));
+  EXPECT_THAT(client.read(kOne), HasSubstr("Kestrel-Call: 1"));
+  client.finish();
+}
+
 TEST_F(HttpTest, AnswersPipelinedRequestsInTurn) {
   RawClient client{url};
   client.send(post("{}", "", kHold.path) + post(kTwo)).finish();

@@ -49,6 +49,7 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
 
   std::string& out = outbox();
   out.append(request.verb).append(" ").append(request.target).append(first_lines_);
+  if (call == 1) out.append("User-Agent: ").append(kOwnAgent).append("\r\n");
   if (!token_line_.empty() && !request.anonymous && !request.headers.find("Authorization")) {
     if (unchecked_tokens_) unchecked_tokens_->push_back(out.size());
     out.append(token_line_);

@@ -124,7 +124,8 @@ void Http1Server::next_request() {
 Ticket& Http1Server::issue_ticket(bool keep_alive) {
   in_turn_ = parser_->call == 0;
   ticket_.call = parser_->call;
-  ticket_.keep_alive = keep_alive && !connection_.is_beyond_limit() && !(in_turn_ && connection_.should_move());
+  ticket_.keep_alive =
+      keep_alive && !connection_.is_beyond_limit() && (connection_.is_own_transport() || !connection_.should_move());
   if (!ticket_.keep_alive) connection_.wind_down();
   return ticket_;
 }

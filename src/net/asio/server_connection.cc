@@ -78,7 +78,7 @@ void ServerConnection::shake_hands_in_turn() {
 size_t ServerConnection::undelivered_bytes() { return tcp::undelivered_bytes(socket().native_handle()); }
 
 bool ServerConnection::has_plain_call() {
-  if (is_closed() || session_->multiplexed) return false;
+  if (is_closed() || is_own_transport()) return false;
   if (!protocol_) return was_just_active();
   if (unanswered_ > 0 || all_output_bytes() > 0 || (!closing_ && protocol_->expects_request())) return true;
   // What the caller sends after the process has ended draws a reset, which drops what it has not read.
@@ -185,6 +185,7 @@ void ServerConnection::fill_outbox(std::string& out) {
 
 std::optional<Response> ServerConnection::admit(const Request& request, Ticket& ticket, bool is_multiplexed) {
   session_->multiplexed.store(is_multiplexed, std::memory_order_relaxed);
+  if (!names_own_agent_) names_own_agent_ = request.headers.find("User-Agent") == kOwnAgent;
   ticket.origin = origin_to_share_with(request, *service_.router, service_.options.security);
   ticket.caller = &service_.options.security.caller_of(request);
   ticket.tracing = Tracing::asked_by(request);

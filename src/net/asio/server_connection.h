@@ -36,6 +36,8 @@ class ServerConnection final : public Wire {
   bool is_beyond_limit() const { return beyond_limit_; }
   bool is_stranger() const { return memory_.is_stranger(); }
   bool is_multiplexed() const { return session_->multiplexed; }
+  // Its caller follows the cluster's view and keeps calls open, so a node that stops neither warns nor awaits it.
+  bool is_own_transport() const { return is_multiplexed() && names_own_agent_.value_or(false); }
   const Restraints& restraints() const { return session_->restraints; }
   bool is_closing() const { return closing_; }
   bool wants_bytes() const override;
@@ -106,6 +108,8 @@ class ServerConnection final : public Wire {
   bool is_kernel_buffer_limited_ = false;
   // An operator or a node has called.
   bool is_trusted_ = false;
+  // This is empty until the first request.
+  std::optional<bool> names_own_agent_;
   bool watches_pace_ = false;
   size_t unanswered_ = 0;
   // When each unanswered call of a paced method came. A connection that carries queries is never held up for them.

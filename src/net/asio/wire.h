@@ -8,6 +8,10 @@
 
 namespace kestrel::net {
 
+// The User-Agent in the first request on a connection of Kestrel's own transport, which tries its calls again
+// elsewhere.
+constexpr std::string_view kOwnAgent = "kestrel-transport";
+
 // After an outage TCP may back off for minutes, where a new connection would get through at once.
 constexpr Duration kLongestSilence = 1s;
 
