@@ -210,6 +210,7 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   if (!reply) return on_failure(call, reply.error(), false);
   if (reply->status != 200) return on_failure(call, net::error_in(*reply), true);
   if (call->effort.is_brief()) pace_.usual_latency += (now - sent - pace_.usual_latency) / 64;
+  if (call->effort.lane == net::Lane::kBulk && now - sent < BatchWindow::kOverdue) peer.took_batch_in_time = now;
   pace_.least_latency = std::min(pace_.least_latency, now - sent);
   call->answer_delay = now - sent - pace_.least_latency;
   finish(*call, std::move(reply));

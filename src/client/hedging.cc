@@ -13,6 +13,15 @@ constexpr uint32_t kMaxInFlight = 3;
 
 bool is_push(const PendingCall& call) { return call.gate != nullptr && call.gate->window; }
 
+// A node that only passes a batch on, to ingest nodes that have refused it, shows no progress by answering other calls.
+bool is_batch_under_way(const PendingCall& call, Instant now) {
+  const auto is_at_work = [&](const Peer* peer) {
+    const bool relays = peer->role == cluster::pb::QUERY || peer->role == cluster::pb::TRAFFIC;
+    return peer->health.was_heard_since(now - call.patience()) && !(relays && call.failure_from_server);
+  };
+  return call.effort.yields && call.effort.lane == net::Lane::kBulk && std::ranges::any_of(call.awaited, is_at_work);
+}
+
 }  // namespace
 
 Duration first_hedge_delay(const PendingCall& call, const Pace& pace) {
@@ -35,15 +44,10 @@ bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pa
   const bool may_be_queued =
       now - call.started < kLostAfter || (call.is_trip() && pace.stall_end > now - Shedder::kOverloadAfter);
   if (call.effort.yields && may_be_queued && was_heard_within(kMinHedgeDelay)) return false;
-  // A second copy of a batch would fill the link that the first is waiting for. But a node that only passes it on, to
-  // ingest nodes that have refused it, shows no progress by answering other calls.
-  const auto is_at_work = [&](const Peer* peer) {
-    const bool relays = peer->role == cluster::pb::QUERY || peer->role == cluster::pb::TRAFFIC;
-    return peer->health.was_heard_since(now - call.patience()) && !(relays && call.failure_from_server);
-  };
-  if (call.effort.yields && call.effort.lane == net::Lane::kBulk && std::ranges::any_of(call.awaited, is_at_work)) {
-    return false;
-  }
+  // A second copy of a batch would fill the link that the first is waiting for, unless that is the node's own link.
+  if (is_batch_under_way(call, now))
+    return is_push(call) && !call.failure && call.awaited.size() == 1 &&
+           now > call.effort.deadline - call.time_allowed() * 2 / 3;
   const size_t in_flight = call.awaited.size();
   // A batch keeps its last attempts until it shows which nodes are out of reach.
   const Duration until_known = std::min(BatchWindow::kOverdue, call.time_allowed() / 4);
@@ -62,6 +66,12 @@ bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pa
 }
 
 bool is_futile_hedge(const PendingCall& call, const Peer& peer, const Pace& pace, Instant now) {
+  // The copy goes only over a link that is known to have room, or is idle. If the caller's own link is the narrow one,
+  // that makes at most one copy at a time for each other ingest node.
+  if (is_push(call) && !call.failure && is_batch_under_way(call, now)) {
+    const bool has_room = peer.in_flight == 0 || peer.took_batch_in_time > now - BatchWindow::kOverdue;
+    return peer.role != cluster::pb::INGEST || !has_room;
+  }
   if (call.awaited.empty() || peer.in_flight == 0) return false;
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
   const Duration patience = pace.last_reply < call.started ? 0ms : std::min(call.hedge_delay, kMaxHedgeDelay);

@@ -59,6 +59,8 @@ struct Peer {
   Health health;
   // When it last answered without a lease, while that counts against it.
   std::optional<Instant> lacked_lease;
+  // When it last acknowledged a batch of probes that was not overdue.
+  Instant took_batch_in_time = Instant::min();
 };
 
 // What a call has been through.

@@ -283,6 +283,15 @@ TEST_F(Split, NoBatchWaitsHalfASecondForAnIngestNodeThatVanishes) {
   expect_all_answered(sent);
 }
 
+// It goes on answering, one batch after another, as over a narrow link.
+TEST_F(Split, NoBatchWaitsOutItsDeadlineBehindOthersOnOneNodesNarrowLink) {
+  start_client({});
+  repeat(300, 10ms, [&] { push(); });
+  nodes["i0"].cost = 700ms;
+  repeat(90, 0ms, [&] { push(); });
+  expect_all_answered(390);
+}
+
 TEST_F(Split, BatchesThatWaitForSlowDisksHoldBackNoOthers) {
   start_client({});
   repeat(500, 10ms, [&] { push(); });
