@@ -48,4 +48,5 @@ If a writer dies within 20 s of such a needless pull, that peer fetches the rest
 An adopted region's speeds can be up to 30 s older while its node's copy lags, and 5 s if the copy stands still. Its replay no longer spreads over several nodes.
 `ReadRequest` has a new field, `whole_or_nothing`, which older nodes ignore.
 
-**Left.** A traffic node has no copy, and its reads are not sized to its link. One that is far behind on a narrow link may time out in the same way. That was not tested.
+**A traffic node** has no copy, and one that was far behind on a narrow link timed out on every read. Since 0.11.1, a read that has failed slowly limits the next to 512 KiB, and each further one to a quarter of that, down to 16 KiB. Quick reads double the limit (`store::ReadSize`).
+`ReadRequest` has the new field `most_bytes`, which older nodes ignore. `StoreStory.AReaderOnANarrowLinkGetsThroughABacklog` is the test. It was not run on a real link.

@@ -3,11 +3,19 @@
 namespace kestrel::store {
 
 net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope, std::vector<std::string> urls,
-                                                         net::Method<pb::Nothing, pb::HelloReply> method) {
+                                                         net::Method<pb::Nothing, pb::HelloReply> method,
+                                                         std::vector<Duration>* took) {
   constexpr Duration kTimeout = 1s;
   std::vector<net::Future<Result<pb::HelloReply>>> calls;
   calls.reserve(urls.size());
-  for (const std::string& url : urls) calls.push_back(scope.call(url, method, pb::Nothing{}, kTimeout));
+  const auto times = std::make_shared<std::vector<Duration>>(urls.size());
+  for (size_t index = 0; index < urls.size(); ++index) {
+    auto done = [&scope, times, index, asked = scope.now(), call = calls.emplace_back()](Result<pb::HelloReply> reply) {
+      (*times)[index] = scope.now() - asked;
+      call.set(std::move(reply));
+    };
+    scope.call(urls[index], method, pb::Nothing{}, kTimeout, std::move(done));
+  }
   std::vector<Result<pb::HelloReply>> replies(calls.size());
   for (size_t index = 0; index < calls.size(); ++index) {
     replies[index] = co_await calls[index];
@@ -15,6 +23,7 @@ net::Task<std::vector<Result<pb::HelloReply>>> say_hello(const net::Scope& scope
       replies[index] = error(Code::kInvalidArgument, "{} is not an ingest node", urls[index]);
     }
   }
+  if (took != nullptr) *took = *times;
   co_return replies;
 }
 

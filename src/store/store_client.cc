@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "store/hello.h"
 #include "store/own_copy.h"
+#include "store/poor_links.h"
 
 namespace kestrel::store {
 namespace {
@@ -133,7 +134,7 @@ class StoreClient::Nodes {
     std::vector<Error> failures;
     for (const std::string& url : urls) {
       if (now() >= deadline) break;
-      if (fallback && silent_.contains(url)) continue;
+      if (fallback && is_last_resort(url)) continue;
       const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
       const net::Future<Result<Out>> attempt = scope_.call(url, method, request, allowed);
       const std::shared_ptr<Abort> abort = let_abort(url, attempt);
@@ -162,7 +163,10 @@ class StoreClient::Nodes {
       }
     }
     request.set_whole_or_nothing(partial.has_value());
+    request.set_most_bytes(read_size_.most_bytes());
+    const Instant asked = now();
     Result<pb::ReadReply> reply = co_await call(wire::kRead, request, deadline - now(), judge_read, turn);
+    read_size_.note(request.most_bytes(), reply ? std::optional{reply->data().size()} : std::nullopt, now() - asked);
     if (!partial || (reply && !has_skipped(*reply))) co_return reply;
     if (reply && is_fuller(request, *reply, *partial)) {
       request.set_whole_or_nothing(false);
@@ -208,18 +212,22 @@ class StoreClient::Nodes {
     return summary;
   }
 
+  bool is_last_resort(const std::string& url) const { return silent_.contains(url) || links_.is_poor(url, now()); }
+
   bool is_preferred(const std::string& url) const {
-    if (std::ranges::count(near_, url) == 0 || !working_.contains(url)) return false;
+    if (std::ranges::count(near_, url) == 0 || !working_.contains(url) || is_last_resort(url)) return false;
     const auto failure = failed_at_.find(url);
     return failure == failed_at_.end() || now() - failure->second > kPreferredAgainAfter;
   }
 
   std::vector<std::string> in_order(size_t turn) const {
     std::vector<std::string> urls = urls_;
+    std::ranges::stable_partition(urls, [this](const auto& url) { return !links_.is_poor(url, now()); });
     std::ranges::stable_partition(urls, [this](const auto& url) { return !silent_.contains(url); });
     std::ranges::stable_partition(urls, [this](const auto& url) { return is_preferred(url); });
     if (turn == 0) return urls;
-    const auto others = std::ranges::stable_partition(urls, [this](const auto& url) { return working_.contains(url); });
+    const auto others = std::ranges::stable_partition(
+        urls, [this](const auto& url) { return working_.contains(url) && !is_last_resort(url); });
     if (const size_t working = urls.size() - others.size()) {
       std::rotate(urls.begin(), urls.begin() + turn % working, others.begin());
     }
@@ -242,14 +250,18 @@ class StoreClient::Nodes {
   // A node that does not count can still point the way, as one that was removed does, but it rules no other out.
   net::Task<> refresh() {
     const std::vector<std::string> asked = urls_;
-    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked, wire::kRollCall);
+    std::vector<Duration> took;
+    std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked, wire::kRollCall, &took);
     const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
     working_.clear();
     silent_.clear();
+    std::map<std::string, Duration> answers;
     for (size_t node = 0; node < asked.size(); ++node) {
+      if (counts(hellos[node])) answers[asked[node]] = took[node];
       if (counts(hellos[node])) working_.insert(asked[node]);
       if (!hellos[node] && hellos[node].error().code == Code::kDeadlineExceeded) silent_.insert(asked[node]);
     }
+    links_.note_roll_call(answers, now());
     const bool is_certain = !working_.empty();
     if (is_certain) std::erase_if(hellos, std::not_fn(counts));
     const std::vector<std::string> members = urls_of(newest_membership_in(hellos).everyone());
@@ -270,6 +282,8 @@ class StoreClient::Nodes {
   std::map<std::string, std::vector<std::weak_ptr<Abort>>> attempts_;
   size_t turns_ = 0;
   OwnCopy own_copy_;
+  PoorLinks links_;
+  ReadSize read_size_;
   Instant next_refresh_ = Instant::min();
   net::Scope scope_;
 };

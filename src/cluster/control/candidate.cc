@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/hash.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr int kLeaderBits = 24;
 // If leader after leader commits nothing, the work is slow. Each then gets more time, up to this many times as much.
 constexpr int kMostBackOff = 4;
+constexpr std::string_view kPoorLink = "the last one's link is poor";
+constexpr Duration kRelievesOnceIn = 5min;
 
 // A view grows with the cluster, so the leader gives it to only so many nodes, and sends the rest to those.
 constexpr NodeIndex kViewSources = 32;
@@ -69,6 +72,7 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
   const bool is_new = !roster_.has_heard_lately(heartbeat.node().name(), now);
   if (const Result<> heard = roster_.hear(heartbeat, now); !heard) return error_of(heard);
   highest_term_ = std::max(highest_term_, heartbeat.term());
+  if (heartbeat.node().role() == pb::INGEST) note_heartbeat(heartbeat.node().name(), now);
   // If this node can be called but cannot call, only the heartbeats of others tell it that it has been replaced.
   // And a leader that was cut off has the later term, but its plan would move regions that the majority has placed.
   const bool is_outranked = fit_since_ ? heartbeat.term() > term_ : heartbeat.term() != term_;
@@ -118,6 +122,7 @@ void Candidate::tick() {
   if (reason.empty()) wanted_since_ = now;
   if (now - wanted_since_ > timers::kHeartbeatPeriod + timers::kHeartbeatRound * place_in_line(now)) {
     spdlog::info("taking over as leader: {}", reason);
+    if (reason == kPoorLink) relieves_from_ = now + kRelievesOnceIn;
     term_ = next_term();
     controller_.emplace(options_, roster_, *views_.view(), now);
   }
@@ -153,12 +158,49 @@ std::string_view Candidate::reason_to_take_over(Instant now) const {
   if (!is_orphaned && now - std::max(*fit_since_, allegiance_.fit_at) > timers::kLeaderSilent) {
     return "the last one cannot publish";
   }
+  if (now >= relieves_from_ && has_leader_a_poor_link(now)) return kPoorLink;
   const Duration patience =
       timers::leader_patience(options_.snapshot_period) * std::min(leaders_tried_ + 1, kMostBackOff);
   const Duration idle = now - std::max(*fit_since_, progressed_);
   // A rest counts as progress only while it lasts, so a leader that is stuck has no more time for being allowed one.
   const bool has_rested = allegiance_.rested_at >= now - patience && idle <= timers::kRestedLeaderPatience;
   return idle > patience && !has_rested ? "the last one commits no snapshots" : "";
+}
+
+void Candidate::note_heartbeat(const std::string& name, Instant now) {
+  constexpr Duration kSmoothing = 6s;
+  const auto [place, is_new] = beats_.try_emplace(name, Beat{now});
+  Beat& beat = place->second;
+  // One long silence says little of the link.
+  const Duration gap = std::min(now - std::exchange(beat.heard, now), timers::kHeartbeatRound);
+  const double is_late = gap > timers::kHeartbeatPeriod * 7 / 4 ? 1 : 0;
+  beat.late_share += (is_late - beat.late_share) * (1 - std::exp(-to_seconds(gap) / to_seconds(kSmoothing)));
+  if (is_new) std::erase_if(beats_, [this](const auto& entry) { return !roster_.members().contains(entry.first); });
+}
+
+// If this node's own link is the poor one, all heartbeats are late.
+bool Candidate::has_leader_a_poor_link(Instant now) const {
+  constexpr double kLeastLateShare = 0.25;
+  constexpr double kTimesWorse = 4;
+  const auto share_of = [this](const auto& entry) {
+    const auto found = beats_.find(entry.first);
+    return found == beats_.end() ? 0 : found->second.late_share;
+  };
+  const auto& members = roster_.members();
+  const auto leader =
+      std::ranges::find_if(members, [&](const auto& entry) { return entry.second.node.url() == allegiance_.leader; });
+  if (leader == members.end() || share_of(*leader) < kLeastLateShare) return false;
+  int better = 0;
+  int others = 0;
+  for (const auto& entry : members) {
+    // Other nodes send their heartbeats only to the leader.
+    if (entry.second.node.role() != pb::INGEST || entry.first == leader->first || entry.first == options_.self.name() ||
+        !roster_.has_heard_lately(entry.first, now))
+      continue;
+    ++others;
+    better += kTimesWorse * share_of(entry) < share_of(*leader) ? 1 : 0;
+  }
+  return 2 * better > others;
 }
 
 // The line goes by URL, whatever order the nodes were listed in. It starts after the leader, so each node gets a try.

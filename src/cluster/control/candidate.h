@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/control/controller.h"
@@ -24,10 +25,13 @@ struct Allegiance {
 
 // An ingest node's part in electing the leader. A node is *fit* if it could publish snapshots: it has no problem, is
 // not stopping, and hears a majority of the ingest nodes. Candidates try to take over in turn, the fit ones first, in
-// two cases:
+// three cases:
 //
 //   - The leader is silent, and one more node of any role misses it too. So placement needs no majority.
 //   - The candidate is fit, and the leader is either unfit or commits no snapshots.
+//   - The candidate is fit, and the leader's heartbeats are often late while most of its peers' are not. Every seal and
+//   view
+//     crosses the leader's link, so a poor one would cost more than a lost leader.
 //
 // Two leaders at once do no harm. Their views only guide where work is sent, and the store refuses manifests of the
 // lower term. The leader with the lower term steps down when it hears from the other. But an unfit leader always
@@ -51,6 +55,8 @@ class Candidate {
   void defend_term(Instant now);
   // Empty if the leader is to stay.
   std::string_view reason_to_take_over(Instant now) const;
+  void note_heartbeat(const std::string& name, Instant now);
+  bool has_leader_a_poor_link(Instant now) const;
   int place_in_line(Instant now) const;
   bool is_present(const Member& member, Instant now) const;
   uint64_t next_term() const;
@@ -79,6 +85,16 @@ class Candidate {
   uint64_t followed_term_ = 0;
   Instant progressed_;
   int leaders_tried_ = 0;
+
+  struct Beat {
+    Instant heard;
+    // The share of the last seconds that lay in gaps between heartbeats.
+    double late_share = 0;
+  };
+  // The key is the node's name.
+  std::map<std::string, Beat> beats_;
+  // If it is leading that makes a node late, the lead must not go round and round.
+  Instant relieves_from_ = Instant::min();
 
   net::Scope scope_;
 };

@@ -34,8 +34,8 @@ bool may_select(const Log::Stretch& stretch, const pb::Cursor& cursor) {
 }
 
 // Copies the cursor's parts after `from` into the reply, and returns how far it got.
-Position copy_parts(const Log::Page& page, Receipt from, const pb::Cursor& cursor, pb::RegionRead& read,
-                    std::string& data) {
+Position copy_parts(const Log::Page& page, Receipt from, const pb::Cursor& cursor, size_t most_bytes,
+                    pb::RegionRead& read, std::string& data) {
   const size_t start = data.size();
   pb::Run* run = nullptr;
   for (const EntryPtr& entry : page.entries) {
@@ -54,7 +54,7 @@ Position copy_parts(const Log::Page& page, Receipt from, const pb::Cursor& curso
       run->add_sizes(part.size());
       data.append(part);
     });
-    if (data.size() - start >= kRegionBytes) return position;
+    if (data.size() - start >= most_bytes) return position;
   }
   return page.through;
 }
@@ -145,6 +145,9 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
   }
   std::ranges::sort(order, {}, [&](int index) { return cursors[index].of(limit.writer); });
 
+  const size_t shares = std::max<size_t>(cursors.size() * Coverage{reply.limits()}.ends().size(), 1);
+  const size_t region_bytes =
+      request.most_bytes() == 0 ? kRegionBytes : std::clamp<size_t>(request.most_bytes() / shares, 1, kRegionBytes);
   Log::Page page;
   for (const int index : order) {
     const Receipt from{limit.writer, cursors[index].of(limit.writer)};
@@ -161,7 +164,7 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
       skipped_to.extend(Receipt{limit.writer, trimmed});
       skipped_to.save(*read.mutable_skipped_to());
     }
-    const Position reached = copy_parts(page, from, request.cursors(index), read, *reply.mutable_data());
+    const Position reached = copy_parts(page, from, request.cursors(index), region_bytes, read, *reply.mutable_data());
     cursors[index].extend(Receipt{limit.writer, reached});
   }
 }

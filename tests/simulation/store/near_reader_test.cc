@@ -37,5 +37,22 @@ TEST_F(ReaderNearC, ReadsFromItWheneverItWorks) {
   EXPECT_TRUE(reads_from_c());
 }
 
+TEST_F(ReaderNearC, LeavesItWhileItsLinkLosesPacketsAndComesBack) {
+  client_->prefer(cluster_->urls({kC}));
+  append(kA, kNorth, kBatchBytes);
+  const auto reads_from_c_in = [&](int seconds) {
+    int count = 0;
+    for (int second = 0; second < seconds; ++second, wait(1s)) count += reads_from_c() ? 1 : 0;
+    return count;
+  };
+  wait(2s);
+  cluster_->world().network().lose_packets(machine(kC), 0.1);
+  reads_from_c_in(40);
+  EXPECT_LE(reads_from_c_in(40), 10);
+  cluster_->world().network().mend_all();
+  reads_from_c_in(32);
+  EXPECT_TRUE(reads_from_c());
+}
+
 }  // namespace
 }  // namespace kestrel::simulation

@@ -38,6 +38,23 @@ TEST_F(StoreStory, ANodeThatLagsDoesNotGoOnPullingWhatIsBeingPushedToIt) {
   EXPECT_LT(network.bytes() - before, 2 * kBatches * kBatchBytes);
 }
 
+TEST_F(StoreStory, AReaderOnANarrowLinkGetsThroughABacklog) {
+  constexpr size_t kBatches = 150;
+  for (size_t batch = 0; batch < kBatches; ++batch) append(batch % 3, kNorth, 20'000);
+  wait(2s);
+  cluster_->world().network().narrow_link_to(cluster_->operator_machine(), 250'000);
+  size_t got = 0;
+  store::Coverage cursor;
+  // The backlog itself takes 12 s.
+  for (const Instant until = cluster_->world().now() + 90s; got < kBatches && cluster_->world().now() < until;) {
+    const auto reads = cluster_->run(client_->read_probes({{kNorth, cursor}}, 0));
+    if (!reads) continue;
+    got += reads->front().items.size();
+    cursor = reads->front().coverage;
+  }
+  EXPECT_EQ(got, kBatches);
+}
+
 // As when a node wakes, and finds the batches that its kernel has taken meanwhile.
 TEST_F(StoreStory, ABurstThatSlowLinksCannotCarryIsRefusedAndHoldsUpNoLaterBatch) {
   append(kA);

@@ -41,6 +41,17 @@ void Network::carry(const Machine& from, const Machine& to, size_t bytes, Callba
   if (random.chance(is_cut(from, to) ? 0.5 : weather_.lost)) return;
   Duration delay = world_.between(weather_.least_delay, weather_.most_delay);
   if (bytes_per_s_) delay += from_seconds(bytes / *bytes_per_s_);
+  for (const auto& [machine, share] : lossy_) {
+    if (machine != &from && machine != &to) continue;
+    for (size_t packets = std::min<size_t>(1 + bytes / 1400, 4); packets > 0; --packets) {
+      for (Duration timeout = 200ms; timeout < 10s && random.chance(share); timeout *= 2) delay += timeout;
+    }
+  }
+  if (const auto link = narrow_.find(&to); link != narrow_.end()) {
+    auto& [rate, busy_until] = link->second;
+    busy_until = std::max(busy_until, world_.now()) + from_seconds(bytes / rate);
+    delay += busy_until - world_.now();
+  }
   if (random.chance(weather_.straggling)) delay += world_.between({}, weather_.most_straggle);
   world_.after(delay, [this, &from, &to, arrive = std::move(arrive)]() mutable {
     arrive_when_mended(from, to, std::move(arrive));

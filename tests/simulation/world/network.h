@@ -32,7 +32,13 @@ class Network {
   void mend(const Machine& from, const Machine& to) { cut_.erase({from.url(), to.url()}); }
   // As a firewall would: calls from one to the other are lost, while those the other way round are answered.
   void block_calls(const Machine& from, const Machine& to) { blocked_.emplace(from.url(), to.url()); }
+  // As TCP makes of it: each message to or from the machine waits for its lost packets to be sent again.
+  void lose_packets(const Machine& machine, double share) { lossy_[&machine] = share; }
+  // Messages to the machine take turns on a link of this rate.
+  void narrow_link_to(const Machine& machine, double bytes_per_s) { narrow_[&machine] = {bytes_per_s, {}}; }
   void mend_all() {
+    lossy_.clear();
+    narrow_.clear();
     cut_.clear();
     blocked_.clear();
   }
@@ -57,6 +63,9 @@ class Network {
   std::optional<double> bytes_per_s_;
   std::set<std::pair<std::string, std::string>> cut_;
   std::set<std::pair<std::string, std::string>> blocked_;
+  std::map<const Machine*, double> lossy_;
+  // Each has its rate, and the time until which it is busy.
+  std::map<const Machine*, std::pair<double, Instant>> narrow_;
   uint64_t messages_ = 0;
   uint64_t bytes_ = 0;
   std::map<const Machine*, uint64_t> bytes_from_;
