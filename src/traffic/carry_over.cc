@@ -8,6 +8,7 @@
 
 #include "history/carry_week.h"
 #include "map/geometry.h"
+#include "map/identity/region_shares.h"
 #include "map/identity/same_road.h"
 #include "map/placing/snap.h"
 
@@ -55,7 +56,8 @@ void CarryOver::add(RegionId source, const Estimate& estimate, int64_t age_ms) {
   // beside it.
   const auto age_s = static_cast<int32_t>(std::clamp<int64_t>(age_ms, 0, kLongestRoundMs) / 1000);
   if (shares_road_with(segments)) {
-    drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
+    std::vector<KnownDriver>& drivers = is_mostly_the_same(source) ? drivers_ : neighbours_drivers_;
+    drivers.insert(drivers.end(), estimate.drivers.begin(), estimate.drivers.end());
     for (const EndedSpell& one : estimate.ended) ended_.push_back({one.driver, one.since - age_s, one.until - age_s});
   }
   frozen_.insert(frozen_.end(), estimate.frozen.begin(), estimate.frozen.end());
@@ -94,6 +96,27 @@ bool CarryOver::shares_road_with(IdRange<SegmentId> source) const {
     if (!from_.segment(id).has(map::Segment::kCopy) && !successors(id).empty()) return true;
   }
   return false;
+}
+
+bool CarryOver::is_mostly_the_same(RegionId source) const {
+  return map::shares_of(from_, source, to_)[region_] >= 0.5 || map::shares_of(to_, region_, from_)[source] >= 0.5;
+}
+
+// Of a neighbour's drivers, those who are sending will soon be heard if they are here. Only the silent and the held up
+// must be taken on trust.
+std::vector<KnownDriver> CarryOver::drivers(std::optional<int64_t> unix_ms) const {
+  constexpr float kSendingWithinS = 30;
+  std::vector<KnownDriver> all;
+  all.reserve(drivers_.size() + neighbours_drivers_.size());
+  all.insert(all.end(), drivers_.begin(), drivers_.end());
+  for (const KnownDriver& known : neighbours_drivers_) {
+    const auto driver = static_cast<uint32_t>(known.driver);
+    const bool is_sending = unix_ms && known.times.age_s(known.times.seen_unix_ms, *unix_ms) < kSendingWithinS;
+    all.push_back(known);
+    if (is_sending && !spells_of_.contains(driver) && !delayed_.contains(driver))
+      all.back().age = KnownDriver::kStranger;
+  }
+  return all;
 }
 
 bool CarryOver::is_near(std::span<const Coordinate> points) const {
@@ -265,7 +288,7 @@ void CarryOver::carry(const history::Lesson& lesson, IdRange<SegmentId> source) 
   if (!carried.roads.empty()) lessons_.push_back(std::move(carried));
 }
 
-Estimate CarryOver::estimate() const {
+Estimate CarryOver::estimate(std::optional<int64_t> unix_ms) const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
                     std::vector<map::Wait>(known_.size())};
   // Regions that share a patch may have inherited the same driving, so their weights do not add up.
@@ -278,7 +301,7 @@ Estimate CarryOver::estimate() const {
   std::ranges::copy(delayed_ | std::views::values, std::back_inserter(estimate.delayed));
   estimate.awaited = awaited_;
   estimate.ended = ended_;
-  estimate.drivers = drivers_;
+  estimate.drivers = drivers(unix_ms);
   estimate.frozen = frozen_;
   estimate.heard = heard_;
   estimate.places = places_;

@@ -37,8 +37,9 @@ class CarryOver {
   // `age_ms` before the time as of which the result is restored.
   void add(RegionId source, const Estimate& estimate, int64_t age_ms = 0);
 
-  // Segments to which nothing was carried have their free-flow speed and no evidence.
-  Estimate estimate() const;
+  // Segments to which nothing was carried have their free-flow speed and no evidence. It is restored as of `unix_ms`.
+  // Without that time, no driver counts as a stranger.
+  Estimate estimate(std::optional<int64_t> unix_ms = {}) const;
 
  private:
   // Sums over the known parts of a segment, each weighed by its share of the length.
@@ -66,6 +67,8 @@ class CarryOver {
   using Successors = std::vector<std::pair<SegmentId, double>>;
 
   bool shares_road_with(IdRange<SegmentId> source) const;
+  bool is_mostly_the_same(RegionId source) const;
+  std::vector<KnownDriver> drivers(std::optional<int64_t> unix_ms) const;
   bool is_near(std::span<const Coordinate> points) const;
   Successors successors(SegmentId id) const;
   // Likewise with those of other regions, for a segment near this one.
@@ -100,6 +103,8 @@ class CarryOver {
   std::map<uint32_t, DelayedCar> delayed_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;
+  // These are of regions that share only a few roads with this one.
+  std::vector<KnownDriver> neighbours_drivers_;
   std::vector<FrozenSender> frozen_;
   std::vector<HeardTimes::Slots> heard_;
   Places::Memory places_;

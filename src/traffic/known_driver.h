@@ -83,6 +83,9 @@ struct KnownDriver {
   static constexpr int64_t kSweepMs = 120'000;
   // A driver is remembered until a repeat of its last fix would be too old to raise a jam, by its own clock.
   static constexpr int64_t kRememberedMs = 600'000;
+  // The age of one who was inherited from another map, and is most likely in another region. Unless it is heard here,
+  // it is in no seal and is forgotten at the next sweep.
+  static constexpr uint8_t kStranger = 128;
   static constexpr uint8_t kCompassPoints = 8;
   bool operator==(const KnownDriver&) const = default;
 

@@ -5,7 +5,6 @@
 
 #include "identity/extracts.h"
 #include "map/identity/same_road.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "traffic/carry_over.h"
 
@@ -41,7 +40,7 @@ class ManySwitches : public testing::Test {
     for (const RegionId region : other_.regions()) {
       CarryOver carry{map_, other_, region};
       for (const RegionId old : map::regions_overlapping(map_, other_, region)) carry.add(old, sealed_[old]);
-      next.push_back(carry.estimate());
+      next.push_back(carry.estimate(kNowUnixMs));
     }
     sealed_ = std::move(next);
     std::swap(map_, other_);
@@ -86,7 +85,7 @@ TEST_F(ManySwitches, SpreadNoDriverFurtherThanTheFirstRoundTripDoes) {
   }
   std::cout << sealed_.size() << " drivers are listed " << testing::PrintToString(known) << " times\n";
   ASSERT_GE(known.front(), sealed_.size());
-  test::expect_known_bug("brink-map-switches-fill-disk", known.back() <= known.front());
+  EXPECT_LE(known.back(), known.front());
 }
 
 TEST_F(ManySwitches, ASealThatIsFullOfCopiesShrinksAtTheNextRestore) {

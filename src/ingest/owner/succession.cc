@@ -125,7 +125,7 @@ Result<traffic::Estimate> estimate_of(const Succession& start) {
     const int64_t age_ms = source.made_stamp_ms() == 0 ? 0 : start_stamp_ms - source.made_stamp_ms();
     carry.add(RegionId{source.region()}, *estimate, age_ms);
   }
-  return carry.estimate();
+  return carry.estimate(checked_at(start.request.previous()).unix_ms);
 }
 
 Result<> load_state(const Succession& start, Tracker& tracker) {

@@ -327,6 +327,7 @@ KESTREL_HOT_PATH void Matcher::list_drivers(std::span<const Track> tracks, std::
     forget_if_old(known);
   }
   for (const auto& [driver, parting] : partings_) {
+    if (parting.known.age == KnownDriver::kStranger) continue;
     if (parting.unix_ms > now_unix_ms - kLongestSilenceMs - kLongestGapMs) forget_if_old(add(parting.known));
   }
   if (heard_once.size() <= out.size() - first + kFewDrivers)
@@ -340,8 +341,16 @@ const KnownDriver* Matcher::parted(DriverHash driver) const {
 
 // After a switch of maps, several regions may have known the driver.
 void Matcher::restore(const KnownDriver& known) {
-  Parting& parting = partings_[known.driver];
+  const auto [place, is_new] = partings_.try_emplace(known.driver);
+  Parting& parting = place->second;
+  const bool is_stranger = known.age == KnownDriver::kStranger && (is_new || parting.known.age == known.age);
   if (known.times.seen_unix_ms > parting.unix_ms) parting = {.known = known, .unix_ms = known.times.seen_unix_ms};
+  if (!is_stranger && parting.known.age == KnownDriver::kStranger) parting.known.age = 0;
+}
+
+void Matcher::welcome(DriverHash driver) {
+  const auto found = partings_.find(driver);
+  if (found != partings_.end() && found->second.known.age == KnownDriver::kStranger) found->second.known.age = 0;
 }
 
 void Matcher::serialize(Serializer& serializer, Stamp now) {

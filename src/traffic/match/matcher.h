@@ -128,6 +128,8 @@ class Matcher {
   const KnownDriver* parted(DriverHash driver) const;
   // Takes one that an earlier owner listed.
   void restore(const KnownDriver& known);
+  // The driver is heard here, and so is no stranger.
+  void welcome(DriverHash driver);
 
   // The caller takes from it what it has used.
   Output& output() { return output_; }

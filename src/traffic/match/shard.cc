@@ -353,6 +353,7 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   // memory, whereas room that is reserved and not used takes none.
   if (tracks_.size() == tracks_.capacity()) tracks_.reserve(8 * tracks_.size());
   tracks_.emplace_back().driver = driver;
+  matcher_.welcome(driver);
   presences_.reserve(tracks_.capacity());
   presences_.emplace_back();
   marks_.reserve(tracks_.capacity());
