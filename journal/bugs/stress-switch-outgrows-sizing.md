@@ -24,3 +24,6 @@ Before [the fixes for stalls](size-switch-stalls-under-large-fleet.md), the peak
   In three runs each, in turn, the node's peak in a switch fell from 1,329 to 1,350 MB to 1,155 to 1,199. That of the roll-back stayed at about 1,415 MB, so it is still over three times the usual.
 - About 180 MB were copies for whole checkpoints, which a large fleet does not make.
 - 73 MB were inherited drivers. A new region gets all those of every old region that overlaps it, and passes them on in a roll-back. They have no places to choose them by.
+
+**In 0.11.1,** inherited drivers [no longer spread](brink-map-switches-fill-disk.md), and the leader gives no region of the next map an owner until all of them fit (`Switching.TrafficNodesStartNoneOfAMapUntilAllOfItFits`).
+It goes by what a segment of the served map takes, so the memory of a replay has only the tenth that is always kept free.

@@ -45,6 +45,8 @@ class Switching : public testing::Test {
   std::set<std::string> slow;
   int traffic_nodes = 0;
   uint64_t max_segments = 0;
+  // For each traffic node, unless it is 0. A segment takes one byte.
+  uint64_t owner_bytes = 0;
   uint32_t new_region_segments = 100;
 
  private:
@@ -60,6 +62,13 @@ class Switching : public testing::Test {
     report.set_snapshot(staged);
     report.set_in_service(staged);
     if (traffic_nodes > 0) report.set_cluster_level(kFollowersLevel);
+    if (role == pb::TRAFFIC && owner_bytes > 0) {
+      pb::OwnerMemory& memory = *report.mutable_owner_memory();
+      memory.set_segments(100);
+      memory.set_bytes_per_segment(1);
+      memory.set_available_bytes(10 * owner_bytes);
+      memory.set_limit_bytes(owner_bytes);
+    }
     report.add_maps_held("old");
     add_regions(name, kOld, report);
     if (!lacking.contains(name)) {
@@ -132,6 +141,23 @@ TEST_F(Switching, SaysSoIfTheNewMapDoesNotFit) {
   max_segments = 2000;
   run_for(10s);
   EXPECT_THAT(progress(), HasSubstr("carried over"));
+}
+
+TEST_F(Switching, TrafficNodesStartNoneOfAMapUntilAllOfItFits) {
+  traffic_nodes = 2;
+  owner_bytes = 250;
+  ++staged;
+  run_for(10s);
+  want_new_map();
+  run_for(10s);
+  EXPECT_THAT(progress(), HasSubstr("traffic nodes have no room for map new"));
+  for (size_t region = 0; region < 3; ++region) {
+    EXPECT_EQ(view().owner(RegionId{region}, kNew), nullptr);
+    EXPECT_TRUE(view().lacks_room(RegionId{region}, kNew));
+  }
+  traffic_nodes = 3;
+  run_for(5s);
+  for (size_t region = 0; region < 3; ++region) EXPECT_NE(view().owner(RegionId{region}, kNew), nullptr);
 }
 
 TEST_F(Switching, CallsMoveOnlyOnceTheFirstSnapshotIsStagedAndTheOldMapThenGoes) {

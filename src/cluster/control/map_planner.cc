@@ -158,7 +158,7 @@ std::string MapPlanner::progress(Members living, SnapshotId in_service) const {
   if (maps.wanted().empty()) return maps.staged().empty() ? "" : spreading(living, maps.staged());
   const Placement* next = find(maps.wanted());
   if (next == nullptr) return spreading(living, maps.wanted());
-  if (std::ranges::any_of(next->owners(), &OwnerPlanner::Ownership::lacks_room))
+  if (next->do_owners_lack_room())
     return fmt::format("the traffic nodes have no room for map {} as well; start more, or roll back", maps.wanted());
   for (const auto* member : living) {
     if (!member->report.week_awaited().empty()) return member->report.week_awaited();

@@ -36,12 +36,23 @@ void Placement::plan(Members living, const Teams& teams, Instant now) {
 void Placement::plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now) {
   const std::vector<const Member*> traffic = workers_among(living, pb::TRAFFIC, map_);
   const std::vector<const Member*> ingest = workers_among(living, pb::INGEST, map_);
+  // Part of a map that is only wanted is of no use, and would take the served map's cores and spare memory for good.
+  const bool has_begun =
+      takes_turns || traffic.empty() || std::ranges::any_of(owners(), &OwnerPlanner::Ownership::owner);
+  std::vector<double> sizes;
+  for (const OwnerPlanner::Ownership& one : owners()) sizes.push_back(one.segments);
+  is_refused_ = !has_begun && room.share_that_fits(traffic, std::move(sizes)) < 1;
+  if (is_refused_) return;
   owners_.finish_move([this](RegionId region) { return follower(region); }, now);
   const bool has_reserves = takes_turns && !traffic.empty();
   owners_.plan(traffic.empty() ? ingest : traffic, has_reserves ? ingest : Members{}, room, takes_turns, now);
   for (const OwnerPlanner::Ownership& one : owners()) {
     if (one.owner != nullptr) room.set_aside(*one.owner, one.segments);
   }
+}
+
+bool Placement::do_owners_lack_room() const {
+  return is_refused_ || std::ranges::any_of(owners(), &OwnerPlanner::Ownership::lacks_room);
 }
 
 void Placement::plan_followers(Members living, OwnerRoom& room, bool are_wanted, Instant now) {
@@ -72,7 +83,7 @@ void Placement::write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& r
     if (owned.owner != nullptr)
       owned.traffic_node() != nullptr ? region.set_owner(owned.owner->index) : region.set_stand_in(owned.owner->index);
     if (const Member* member = follower(set.region)) region.set_follower(member->index);
-    region.set_lacks_room(owned.lacks_room);
+    region.set_lacks_room(owned.lacks_room || is_refused_);
   }
 }
 

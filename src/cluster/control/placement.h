@@ -26,6 +26,7 @@ class Placement {
 
   const IdVector<RegionId, ReplicaSet>& replicas() const { return replicas_.regions(); }
   const IdVector<RegionId, OwnerPlanner::Ownership>& owners() const { return owners_.regions(); }
+  bool do_owners_lack_room() const;
   // How many regions still lack a replica that they are meant to have.
   size_t unsettled() const { return unsettled_; }
   // Whether calls could move to this map: every region has all its replicas, or has had one for a good while.
@@ -43,6 +44,8 @@ class Placement {
   size_t unsettled_ = 0;
   std::optional<Instant> answerable_since_;
   bool ready_ = false;
+  // No region is given an owner, as not all would find one.
+  bool is_refused_ = false;
 };
 
 }  // namespace kestrel::cluster
