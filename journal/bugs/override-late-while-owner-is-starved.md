@@ -26,3 +26,6 @@ seal yet, or runs 0.7.0, cannot reseal.
 
 **Cost.** A new call between nodes, `Reseal`. An owner keeps its last estimate, which is 3 bytes a segment and its lists of drivers, and copies it for each seal. A change
 of overrides can cost a region one more seal, and a late seal that it overtakes is not used.
+
+**In 0.11.1,** the leader asks the seal's maker even if that has just been dismissed. Before, a region that went back from an adopter to a slow owner had nobody to reseal it. A closure in another region and a speed file now cause a reseal too.
+A reseal by a node that lacks the last draft was not tried. It would have to build the region's overlay first, which takes seconds on a large region, and the stored seal lacks the speeds beneath its overrides.

@@ -1,6 +1,6 @@
 # A switch stalled under a large fleet
 
-Status: four causes are fixed, but on saturated cores a roll-back is still slow. Found by a tester (a model).
+Status: four causes are fixed here, and overrides [no longer hold a switch up](../ending-a-switch.md). On saturated cores a switch is still slow. Found by a tester (a model).
 
 **Seen.** With 20 M segments, a week and 2.5 M drivers, on 11 cores, a switch took 170 s and its roll-back had not ended after 200 s.
 
@@ -27,6 +27,6 @@ The switch then took 57 s and the roll-back 106 s, with no fresh start. The traf
 
 **Left.** With tests and builds on the same cores, the switch took 78 s, and the roll-back had not ended after 200 s. Nothing started again, but its last region caught up only after 154 s,
 and no pause followed in the time that was left. Why was not traced.
-No pause begins within 10 s of an order, so overrides that change more often still hold up a switch whose seals are slow. [Memory](stress-switch-outgrows-sizing.md) is another bug.
+Until 0.11.1, no pause began within 10 s of an order. [Memory](stress-switch-outgrows-sizing.md) is another bug.
 
 **Rejected.** Committing nothing during the wait: the leader would be replaced after 9.5 s. Keeping probes longer: they are drivers' positions.

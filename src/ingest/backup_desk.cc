@@ -67,9 +67,7 @@ net::Task<Result<snapshot::pb::Backup>> BackupDesk::take() {
   if (!orders) co_return error_of(orders);
   for (const Instant until = scope_.now() + kSnapshotPatience; scope_.now() < until;) {
     const snapshot::SnapshotPtr newest = bulletin_.newest();
-    // The snapshots of a pause in a switch count no more of the logs, but there is no order in the rest.
-    const bool is_repeat = newest->id() > (*orders)->id() && snapshot::says_the_same(newest->manifest, **orders);
-    if (is_repeat || snapshot::orders_covered(newest->manifest).covers(snapshot::orders_covered(**orders)))
+    if (snapshot::orders_covered(newest->manifest).covers(snapshot::orders_covered(**orders)))
       co_return snapshot::backup_of(newest->manifest);
     co_await scope_.sleep(kPollPeriod);
   }

@@ -37,7 +37,11 @@ bool Manifest::is_fleeting(BlobHash blob) const { return std::ranges::binary_sea
 
 bool Manifest::follows(const Manifest& earlier) const {
   if (id <= earlier.id || term < earlier.term || (seen_below != 0 && earlier.id >= seen_below)) return false;
-  if (map != earlier.map) return covered_everywhere().covers(earlier.covered_anywhere());
+  if (map != earlier.map) {
+    const auto has_probes = [probes = earlier.probes_anywhere()](const Coverage& one) { return one.covers(probes); };
+    return !coverage.empty() && std::ranges::all_of(coverage, has_probes) &&
+           std::prev(coverage.end())->covers(earlier.covered_anywhere());
+  }
   return std::ranges::equal(coverage, earlier.coverage,
                             [](const Coverage& now, const Coverage& before) { return now.covers(before); });
 }
@@ -58,6 +62,12 @@ Coverage Manifest::dispensable() const {
 Coverage Manifest::covered_anywhere() const {
   Coverage any;
   for (const Coverage& region : coverage) any.extend(region);
+  return any;
+}
+
+Coverage Manifest::probes_anywhere() const {
+  Coverage any;
+  for (size_t region = 0; region + 1 < coverage.size(); ++region) any.extend(coverage[RegionId{region}]);
   return any;
 }
 

@@ -22,7 +22,7 @@ struct Manifest {
   void save(pb::Manifest& stored) const;
 
   // True if the id is higher, and neither the term nor any region's coverage is lower. If the map has changed, each
-  // region must cover what any of the earlier ones did.
+  // region must cover what any of the earlier ones did, but only the last need cover what the earlier last did.
   bool follows(const Manifest& earlier) const;
   // What every region covers. Batches within it are in the snapshot, and may be trimmed once it is committed.
   Coverage covered_everywhere() const;
@@ -30,6 +30,8 @@ struct Manifest {
   Coverage dispensable() const;
   // What at least one region covers.
   Coverage covered_anywhere() const;
+  // The same without the last region, which has the operators' orders.
+  Coverage probes_anywhere() const;
 
   bool is_fleeting(BlobHash blob) const;
 

@@ -293,6 +293,50 @@ TEST_P(MapSwitch, ItEndsUnderProbesThoughEverySealTakesLongerThanARound) {
   EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 60);
 }
 
+// Each job of one owner takes 4 s, so its seals take over two rounds. The overrides come more often than that.
+TEST_P(MapSwitch, ItEndsUnderAStreamOfOverridesThoughSealsAreSlowAndEachShowsInTimeAndForGood) {
+  cluster_.assign(cluster_.traffic);
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  cluster_.jobs[cluster_.traffic[0]].live_delay = 4s;
+  world_.run_for(20s);
+  cluster_.place_both_maps(true);
+  const auto kmh = [&](size_t block) {
+    return cluster_.speed(SimulatedCluster::street(block, cluster_.newest_map())).kmh();
+  };
+  std::map<size_t, double> set;
+  for (const Instant start = world_.now(); &cluster_.newest_map() != &new_;) {
+    ASSERT_LT(world_.now() - start, 45s);
+    const size_t block = 1 + world_.random().below(13);
+    v1::SetOverrideRequest slowing;
+    slowing.set_name(fmt::format("block-{}", block));
+    slowing.set_duration_s(3600);
+    slowing.set_speed_kmh(set[block] += 1);
+    slowing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(block)).road).osm_way);
+    value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, slowing));
+    const Duration into_service = timers::kRenewalPeriod + timers::kLease;
+    ASSERT_TRUE(world_.run_until([&] { return std::abs(kmh(block) - set[block]) < 0.3; }, 10s - into_service));
+  }
+  for (const auto& [block, wanted] : set) EXPECT_NEAR(kmh(block), wanted, 0.3) << block;
+}
+
+TEST_P(MapSwitch, WhileItWaitsTheServedMapMakesNoMoreCheckpointsThanUsualAndAllAtOnce) {
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(30s);
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  ASSERT_TRUE(world_.run_until([&] { return !snapshot::next_map(cluster_.newest()->manifest).empty(); }, 10s));
+  std::set<int64_t> checked;
+  for (int look = 0; look < 60; ++look, world_.run_for(1s)) {
+    const auto& seals = cluster_.newest()->manifest.seals();
+    checked.insert(seals[0].checkpoint().made_stamp_ms());
+    for (const snapshot::pb::Seal& seal : seals)
+      ASSERT_NEAR(seal.checkpoint().made_stamp_ms(), seals[0].checkpoint().made_stamp_ms(), 2000);
+  }
+  EXPECT_LE(checked.size(), 4);
+}
+
 TEST_P(MapSwitch, AnOverrideShowsInTimeThoughARoundWaitsForTheNextMap) {
   cluster_.assign(cluster_.traffic);
   order(switch_order());
@@ -309,8 +353,7 @@ TEST_P(MapSwitch, AnOverrideShowsInTimeThoughARoundWaitsForTheNextMap) {
   cluster_.place_both_maps(true);
   const auto shows = [&] { return kmh_along_street().front() < 2 * kJamKmh; };
   const Duration into_service = timers::kRenewalPeriod + timers::kLease;
-  test::expect_known_bug("strict-override-late-in-switch", world_.run_until(shows, 10s - into_service));
-  EXPECT_TRUE(world_.run_until(shows, 1s));
+  EXPECT_TRUE(world_.run_until(shows, 10s - into_service));
 }
 
 class LongestPeriod : public testing::TestWithParam<uint64_t> {};

@@ -48,7 +48,7 @@ TEST(Coverage, IsOnlyPartlyOrdered) {
   EXPECT_EQ(left, coverage_of({{kB, {1, 1}}}));
 }
 
-TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
+TEST(Manifest, OfAnotherMapMustCoverTheProbesThatAnyRegionDidAndTheOrders) {
   const Coverage low = coverage_of({{kA, {1, 1}}});
   const Coverage high = coverage_of({{kA, {1, 2}}});
   const Manifest earlier{.id = 1, .coverage = {low, high}};
@@ -61,7 +61,12 @@ TEST(Manifest, OfAnotherMapMustCoverWhatEveryRegionDid) {
 
   const MapKey other = key_of_map("other");
   EXPECT_TRUE((Manifest{.id = 2, .coverage = {high, high, high}, .map = other}.follows(earlier)));
-  EXPECT_FALSE((Manifest{.id = 2, .coverage = {low, high}, .map = other}.follows(earlier)));
+  // The last region has the orders. They must reach as far as anything did, and the others need not follow them.
+  EXPECT_TRUE((Manifest{.id = 2, .coverage = {low, high}, .map = other}.follows(earlier)));
+  EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, low}, .map = other}.follows(earlier)));
+  const Manifest uneven{.id = 1, .coverage = {low, high, low}};
+  EXPECT_FALSE((Manifest{.id = 2, .coverage = {low, high}, .map = other}.follows(uneven)));
+  EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, low}, .map = other}.follows(uneven)));
   EXPECT_FALSE((Manifest{.id = 2, .coverage = {high, Coverage{}, high}, .map = other}.follows(earlier)));
 }
 

@@ -496,6 +496,9 @@ net::Task<Result<CarsSeals::Delivery>> Owner::fetch_cars_seal(const snapshot::pb
 
 void Owner::reseal(const SealCall& call) {
   if (!has_sealed_) return call.reply(error(Code::kAborted, "the region has no seal from this node yet"));
+  // At the end of a map switch, the leader asks for nothing else.
+  wanted_until_ = std::max(wanted_until_, scope_.now() + hold_);
+  answered_ = scope_.now();
   if (sealing_overrides_ && std::ranges::equal(*sealing_overrides_, call.request().overrides()))
     return call.reply(error(Code::kAborted, "a seal with these overrides is nearly done"));
   scope_.spawn(finish_reseal(call));

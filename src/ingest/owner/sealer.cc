@@ -92,7 +92,9 @@ Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
   });
   // The next map's regions inherit from several, and would count some batches twice if their checkpoints differed.
   const bool bequeaths = !request.other_map().empty() && !request.has_inheritance();
-  return {.may_put_off = is_at_hand && !request.rewrite() && !bequeaths, .state_room = request.state_room()};
+  return {.may_put_off = is_at_hand && !request.rewrite(),
+          .state_room = request.state_room(),
+          .shared_unix_ms = bequeaths ? std::optional{request.unix_ms()} : std::nullopt};
 }
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {

@@ -403,9 +403,9 @@ Draft Tracker::draft(Moment now, std::span<const std::string> news, Keeping keep
 }
 
 void Tracker::keep_for_next_owner(Draft& draft, Keeping keeping) {
-  // Regions take turns.
-  const int64_t period =
-      (to_ms(snapshot::made_at(draft.seal)) + region_.value * to_ms(timers::kSnapshotPeriod)) / kCheckpointPeriodMs;
+  const int64_t own_ms = to_ms(snapshot::made_at(draft.seal)) + region_.value * to_ms(timers::kSnapshotPeriod);
+  // Shared periods have numbers of their own, so that the first of them begins with a checkpoint.
+  const int64_t period = (keeping.shared_unix_ms ? -*keeping.shared_unix_ms : own_ms) / kCheckpointPeriodMs;
   draft.is_checkpoint = std::exchange(checked_period_, period) != period || !keeping.may_put_off;
   if (draft.is_checkpoint) {
     traffic_.summarize(draft.estimate);

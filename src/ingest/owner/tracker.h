@@ -48,6 +48,8 @@ struct Keeping {
   bool may_put_off = false;
   // This comes from the SealRequest. Without it the state is not even measured.
   std::optional<uint64_t> state_room;
+  // Regions take turns at checkpoints, unless they are given a time that all of them go by.
+  std::optional<int64_t> shared_unix_ms;
 };
 
 // Where a new owner starts from `seal`. If its checkpoint is old, it replays nothing from before that: the store has

@@ -9,6 +9,9 @@
 namespace kestrel::snapshot {
 namespace {
 
+// Below it, the store takes a new map's seals only if they reach as far into the logs as the last orders did.
+constexpr uint32_t kOrdersApartLevel = 4;
+
 pb::Manifest blank_manifest(const std::string& map_id, size_t region_count) {
   pb::Manifest blank;
   blank.set_map(map_id);
@@ -28,7 +31,7 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
     if (stored->id > basis.last_id_) basis.last_drawn_unix_ms_ = manifest->provenance().drawn_unix_ms();
     basis.last_id_ = std::max(basis.last_id_, stored->id);
     basis.last_term_ = std::max(basis.last_term_, stored->term);
-    basis.known_.push_back({std::move(*manifest), stored, stored->covered_anywhere()});
+    basis.known_.push_back({std::move(*manifest), stored, stored->covered_anywhere(), stored->probes_anywhere()});
   }
   if (basis.known_.empty()) {
     basis.committed_ = blank_manifest(initial.id(), initial.regions().size());
@@ -71,9 +74,21 @@ bool Basis::has_manifest_of(std::string_view map_id) const {
 }
 
 store::Coverage Basis::at_least(std::string_view map_id, RegionId region) const {
+  const bool are_orders_apart = level_of(committed_) >= kOrdersApartLevel;
   store::Coverage coverage;
   for (const Known& known : known_) {
-    coverage.extend(known.manifest.map() == map_id ? known.stored->coverage[region] : known.covered_anywhere);
+    coverage.extend(known.manifest.map() == map_id ? known.stored->coverage[region]
+                    : are_orders_apart             ? known.probes_anywhere
+                                                   : known.covered_anywhere);
+  }
+  return coverage;
+}
+
+store::Coverage Basis::orders_at_least(const pb::Manifest& manifest) const {
+  store::Coverage coverage;
+  for (const Known& known : known_) {
+    const bool is_same_map = known.manifest.map() == manifest.map();
+    coverage.extend(is_same_map ? known.stored->coverage[RegionId(manifest.seals_size())] : known.covered_anywhere);
   }
   return coverage;
 }

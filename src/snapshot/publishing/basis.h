@@ -25,7 +25,9 @@ class Basis {
 
   // What a region of a map must cover.
   store::Coverage at_least(std::string_view map_id, RegionId region) const;
-  // What any region of any of the manifests covers, and so each region of a new map must.
+  // The same for the orders of a manifest of that map.
+  store::Coverage orders_at_least(const pb::Manifest& manifest) const;
+  // What any region of any of the manifests covers, and so a new map's orders must.
   store::Coverage covered_anywhere() const;
   // Those of its ends that the store has lost, though an owner had read them.
   const store::Coverage& lost() const { return lost_; }
@@ -41,6 +43,7 @@ class Basis {
     pb::Manifest manifest;
     store::ManifestPtr stored;
     store::Coverage covered_anywhere;
+    store::Coverage probes_anywhere;
   };
 
   SnapshotId last_id_ = 0;

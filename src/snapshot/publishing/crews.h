@@ -60,6 +60,11 @@ class Crews {
   void begin_round(MapKey map, size_t regions, Haste haste, Instant now);
   // Hires and dismisses a region's workers, as the view and their progress call for.
   void review(RegionId region, const cluster::ClusterView& view, Instant now);
+  // Its workers are not asked for a seal in this round, and so cannot advance.
+  void excuse(RegionId region) {
+    crews_[region].advanced = round_began_;
+    for (Worker* worker : crews_[region].workers()) worker->advanced = round_began_;
+  }
   void reset() { crews_.clear(); }
 
   Crew& operator[](RegionId region) { return crews_[region]; }

@@ -2,11 +2,20 @@
 
 #include "base/timers.h"
 #include "snapshot/map_history.h"
+#include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
 
 namespace kestrel::snapshot {
+namespace {
 
-net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served) {
+// How much longer than for the served map a round with a new order waits for the next. Both maps' reseals take about
+// the same time.
+constexpr Duration kOrderWaits = 500ms;
+
+}  // namespace
+
+net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served,
+                                                    net::Future<std::monostate> served_sealing, bool has_stood_still) {
   note_lag(round);
   const std::string next_id{next_map(served)};
   const cluster::ViewPtr view = views_.view();
@@ -30,8 +39,15 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, calendar_, round.period);
   // Until then, waiting for these seals would only delay the served map's.
   const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && orders_->all_have_started());
-  const auto sealing = orders_->order(std::move(requests), timers::switch_patience(round.period),
-                                      is_accepted ? Haste::kPromised : Haste::kCanWait);
+  const Need need = !is_due ? Need::kUpkeep : has_stood_still && !is_accepted ? Need::kCoverage : Need::kNewSeals;
+  const bool has_order = is_due && !is_accepted && !says_the_same(served, round.basis.committed());
+  const Duration patience = has_order ? timers::seal_patience(round.period) : timers::switch_patience(round.period);
+  const auto sealing =
+      orders_->order(std::move(requests), patience, is_accepted ? Haste::kPromised : Haste::kCanWait, need);
+  if (has_order) {
+    co_await served_sealing;
+    orders_->end_round_within(kOrderWaits);
+  }
   if (is_due) co_await sealing;
   if (!is_accepted && !(is_due && orders_->all_are_met())) {
     co_return error(Code::kUnavailable, "map {} is not ready", next_id);

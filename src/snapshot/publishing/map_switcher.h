@@ -22,7 +22,10 @@ class MapSwitcher {
       : loop_(loop), calendar_(calendar), views_(views), maps_(maps), bridge_(bridge), fit_overrides_(fit_overrides) {}
 
   // Call it in every round. It keeps the next map's owners at work, and fails unless the time has come to switch.
-  net::Task<Result<Snapshot>> try_switch(const Round& round, const pb::Manifest& served);
+  // `served_sealing` is what the round would otherwise wait for. `has_stood_still` says that the last round was in a
+  // SwitchPause too.
+  net::Task<Result<Snapshot>> try_switch(const Round& round, const pb::Manifest& served,
+                                         net::Future<std::monostate> served_sealing, bool has_stood_still);
   // Whether another snapshot of the served map may be committed instead.
   bool may_put_off(const Basis& basis, const pb::Manifest& served) const;
   // Whether the switch waits only for seals that cover the newest batches.

@@ -300,7 +300,7 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, Calendar::Bounds
 
 // Gets at least as far as every accepted manifest, which the next must follow.
 net::Task<Result<OrdersRead>> Publisher::read_orders(const Basis& basis, pb::Manifest& manifest) {
-  const store::Coverage needed = basis.at_least(manifest.map(), RegionId(manifest.seals_size()));
+  const store::Coverage needed = basis.orders_at_least(manifest);
   for (const Instant started = scope_.now();;) {
     const Result<OrdersRead> read =
         co_await read_override_changes(scope_, store_, manifest, started + kOrdersTime, needed);
@@ -325,13 +325,18 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
   // seals.
   const SnapshotPtr last = bulletin_.newest();
   const bool takes_over = round.basis.last_term() < manifest.term() && last && last->as_of();
+  const bool was_paused = pause_.is_on();
+  pause_.begin_round(round, switcher_.is_nearly_done(manifest), scope_.now());
+  if (pause_.is_on() && was_paused)
+    spdlog::info("snapshot {} takes in no probes, so that the next map's seals can catch up", manifest.id());
   const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_),
-                                      takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
+                                      takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised,
+                                      pause_.is_on() ? Need::kCoverage : Need::kNewSeals);
   // The first snapshot of another map must cover every order that the last one's seals have passed.
   Result<Snapshot> switched = error(Code::kUnavailable, "orders are still being entered");
   if (orders_covered(manifest).covers(round.basis.covered_anywhere()) ||
       !switcher_.may_put_off(round.basis, manifest)) {
-    switched = co_await switcher_.try_switch(round, manifest);
+    switched = co_await switcher_.try_switch(round, manifest, sealing, pause_.is_on() && was_paused);
   }
   if (switched) {
     const Result<> committed = co_await commit(round, std::move(*switched));
@@ -344,16 +349,6 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
 }
 
 net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manifest& manifest) {
-  // Every search for orders begins where the last snapshot's ended, so a pause also ends once that takes long.
-  if (pause_.repeats(round, manifest, !is_behind_ && switcher_.is_nearly_done(manifest), scope_.now())) {
-    Snapshot repeat{.manifest = round.basis.committed()};
-    repeat.manifest.set_id(manifest.id());
-    if (manifest.has_timeline()) *repeat.manifest.mutable_timeline() = manifest.timeline();
-    if (repeat.manifest.has_provenance()) *repeat.manifest.mutable_provenance() = manifest.provenance();
-    note_looming(round.basis.committed().overrides(), orders_->seals_to_come(), repeat.manifest);
-    spdlog::info("snapshot {} repeats the last, so that the next map's seals can catch up", manifest.id());
-    co_return co_await commit(round, std::move(repeat));
-  }
   Result<Snapshot> snapshot = round.with_seals(manifest, *orders_);
   if (!snapshot) co_return error_of(snapshot);
   orders_->note_used();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
@@ -22,15 +23,23 @@ constexpr Duration kOfferLasts = 40s;
 constexpr Duration kAskAgainAfter = 1s;
 // How long a change of overrides waits for a region's next seal, before it goes into the last one.
 constexpr Duration kResealAfter = 500ms;
+// A seal that is left to stand is renewed at this age, well before its worker would end.
+constexpr Duration kStandsFor = 12s;
+static_assert(kStandsFor < timers::kOwnersHold);
 
-Offer offer_in(const pb::SealReply& reply, Instant sent, uint64_t round) {
-  return {reply.seal(), from_ages(reply.ages(), sent), sent, round, reply.weeks_inherited(), reply.week_problem()};
+uint64_t other_overrides_in(const pb::SealRequest& request) {
+  uint64_t hash = request.far_closures_size();
+  for (const auto* blobs : {&request.far_closures(), &request.speed_files()}) {
+    for (const uint64_t blob : *blobs) hash = mix64(hash ^ blob);
+  }
+  return hash;
 }
 
 }  // namespace
 
 bool SealOrders::Region::lacks_overrides() const {
-  return !std::ranges::equal(latest().overrides(), request.overrides());
+  return !std::ranges::equal(latest().overrides(), request.overrides()) ||
+         (offer && offer->other_overrides != other_overrides_in(request));
 }
 
 SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period)
@@ -42,11 +51,13 @@ SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const 
   });
 }
 
-net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste) {
+net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste,
+                                              Need need) {
   if (const MapKey map = key_of_map(requests.front().map()); std::exchange(map_, map) != map) reset();
   regions_.resize(requests.size());
   crews_.begin_round(map_, requests.size(), haste, scope_.now());
   haste_ = haste;
+  need_ = need;
   ++round_;
   round_done_ = {};
   const cluster::ViewPtr view = views_.view();
@@ -59,6 +70,11 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
     crews_.review(id, *view, scope_.now());
+    region.held_until.reset();
+    if (can_stand(id)) {
+      let_stand(id);
+      continue;
+    }
     // The wait leaves the region half of the round's patience, beyond the time that it needs.
     const Duration spare = patience / 2 - region.took;
     const bool waits = haste == Haste::kPromised && spare > 0s && awaits_cars(region) &&
@@ -76,6 +92,35 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   });
   end_round_if_done();
   return round_done_;
+}
+
+void SealOrders::end_round_within(Duration time) {
+  scope_.after(time, [done = round_done_] { done.set({}); });
+}
+
+bool SealOrders::can_stand(RegionId id) const {
+  const Region& region = regions_[id];
+  if (need_ == Need::kNewSeals || !region.offer || region.is_catching_up() || lacks_week(id)) return false;
+  if (need_ == Need::kUpkeep) return scope_.now() - region.offer->ordered < kStandsFor;
+  // A maker that still owes a reseal may be stuck.
+  return region.reseal_from && best(id, store::Coverage{region.request.at_least()});
+}
+
+void SealOrders::let_stand(RegionId id) {
+  Region& region = regions_[id];
+  region.delivered = true;
+  crews_.excuse(id);
+  if (need_ == Need::kUpkeep || (!region.lacks_overrides() && scope_.now() - region.offer->ordered < kStandsFor))
+    return;
+  region.awaited = 1;
+  ask_for_reseal(id, region.offer->maker, [this, id, round = round_] {
+    if (round == round_) regions_[id].awaited = 0;
+    // A vendor's new speeds need a new seal, and so does a worker that has started again.
+    if (round == round_ && regions_[id].offer->round != round) {
+      for (Worker* worker : crews_[id].workers()) ask(id, *worker);
+    }
+    end_round_if_done();
+  });
 }
 
 std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at_least) const {
@@ -102,10 +147,7 @@ bool SealOrders::all_are_met() const {
   for (const RegionId id : regions_.ids()) {
     const pb::SealRequest& request = regions_[id].request;
     const std::optional<Offer> offer = best(id, store::Coverage{request.at_least()});
-    if (!offer || !offer->freshness.complete_as_of || lacks_week(id) ||
-        !std::ranges::equal(offer->seal.overrides(), request.overrides())) {
-      return false;
-    }
+    if (!offer || !offer->freshness.complete_as_of || lacks_week(id) || regions_[id].lacks_overrides()) return false;
   }
   return !regions_.empty();
 }
@@ -184,12 +226,17 @@ void SealOrders::send(const auto& method, RegionId id, const std::string& url, a
   date(request);
   Unanswered& asked = unanswered_[++calls_] = {id, round_};
   *asked.seal.mutable_overrides() = request.overrides();
-  scope_.call(url, method, request, kSealTimeout,
-              [this, number = calls_, on_reply = std::move(on_reply)](const Result<pb::SealReply>& reply) {
-                unanswered_.erase(number);
-                if (!reply || !is_from_the_future(reply->seal())) return on_reply(reply);
-                on_reply(error(Code::kUnavailable, "its seal is from the future, so its boot clock has leapt"));
-              });
+  auto take = [this, url, number = calls_, round = round_, sent = scope_.now(), others = other_overrides_in(request),
+               on_reply = std::move(on_reply)](const Result<pb::SealReply>& reply) {
+    unanswered_.erase(number);
+    if (!reply) return on_reply(reply, std::nullopt);
+    if (is_from_the_future(reply->seal()))
+      return on_reply(error(Code::kUnavailable, "its seal is from the future, so its boot clock has leapt"),
+                      std::nullopt);
+    on_reply(reply, Offer{reply->seal(), from_ages(reply->ages(), sent), sent, round, reply->weeks_inherited(),
+                          reply->week_problem(), others, url});
+  };
+  scope_.call(url, method, request, kSealTimeout, std::move(take));
 }
 
 // The cars' regions have the lowest numbers, so they have been asked before any region that is composed from them.
@@ -255,7 +302,8 @@ void SealOrders::ask(RegionId id, Worker& asked) {
   ++regions_[id].awaited;
 
   auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(),
-                   at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
+                   at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply,
+                                                                   std::optional<Offer> offer) {
     Worker* const found = crews_.find(id, number);
     if (found == nullptr) return;
     Region& region = regions_[id];
@@ -268,11 +316,18 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     // A long start has not failed, and its seal must not wait for the next round to be asked for.
     if (was_awaited && worker.failure == Code::kDeadlineExceeded) worker.has_been_asked = false;
     if (reply) keep_news(id, *reply);
-    const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
+    const bool advanced = offer && take_offer(id, worker, std::move(*offer), at_least);
     if (advanced) region.took = scope_.now() - sent;
-    // It was still at work on an earlier request when the overrides changed.
-    if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
-    if (round != round_ && !was_awaited) return;
+    // It was still at work on an earlier request when the overrides changed, or the served map paused.
+    if (reply && round != round_) {
+      const bool is_short = need_ == Need::kCoverage && !best(id, store::Coverage{region.request.at_least()});
+      if (need_ == Need::kCoverage && can_stand(id)) {
+        let_stand(id);
+      } else if (is_short || (need_ != Need::kUpkeep && region.lacks_overrides())) {
+        ask_between_rounds(id, worker);
+      }
+    }
+    if (round != round_ && !was_awaited) return end_round_if_done();
     // A new owner's first seals are older than the one that the former owner is making.
     const bool is_enough = advanced && (worker.keeps_up || !crews_[id].former.asking);
     region.awaited = is_enough ? 0 : std::max(0, region.awaited - 1);
@@ -294,17 +349,24 @@ void SealOrders::ask_for_reseals() {
     Region& region = regions_[id];
     if (!region.reseal_from || scope_.now() < region.reseal_from || !region.lacks_overrides()) continue;
     const auto workers = crews_[id].workers();
-    const auto late = std::ranges::find_if(
-        workers, [&](const Worker* one) { return one->asking && owner_at(one->url) == region.latest().owner(); });
-    if (late == workers.end()) continue;
-    region.reseal_from.reset();
-    auto on_reply = [this, id, round = round_, sent = scope_.now()](const Result<pb::SealReply>& reply) {
-      if (round <= forgotten_round_) return;
-      regions_[id].reseal_from = scope_.now() + kResealAfter;
-      if (reply) take_reseal(id, offer_in(*reply, sent, round));
-    };
-    send(kReseal, id, (*late)->url, std::move(on_reply));
+    if (std::ranges::none_of(workers, &Worker::asking)) continue;
+    // The maker may have just been dismissed, and then goes on for some seconds.
+    const auto made = std::ranges::find(workers, region.latest().owner(), [](auto* one) { return owner_at(one->url); });
+    if (region.offer || made != workers.end())
+      ask_for_reseal(id, region.offer ? region.offer->maker : (*made)->url, [] {});
   }
+}
+
+void SealOrders::ask_for_reseal(RegionId id, const std::string& url, std::function<void()> then) {
+  regions_[id].reseal_from.reset();
+  auto on_reply = [this, id, round = round_, then = std::move(then)](const Result<pb::SealReply>&,
+                                                                     std::optional<Offer> offer) {
+    if (round <= forgotten_round_) return;
+    regions_[id].reseal_from = scope_.now() + kResealAfter;
+    if (offer) take_reseal(id, std::move(*offer));
+    then();
+  };
+  send(kReseal, id, url, std::move(on_reply));
 }
 
 void SealOrders::take_reseal(RegionId id, Offer offer) {
@@ -315,7 +377,8 @@ void SealOrders::take_reseal(RegionId id, Offer offer) {
                          !coverage.covers(store::Coverage{region.request.at_least()});
   if (goes_back || (region.offer && offer.round <= region.offer->round)) return;
   // A reseal inherits no week by itself.
-  if (region.offer && region.offer->weeks_inherited != 0) {
+  if (region.offer &&
+      (region.offer->weeks_inherited != 0 || region.offer->seal.week().generation() > offer.seal.week().generation())) {
     *offer.seal.mutable_week() = region.offer->seal.week();
     offer.weeks_inherited = region.offer->weeks_inherited;
   }
@@ -352,7 +415,11 @@ void SealOrders::log_late_regions() const {
 }
 
 void SealOrders::end_round_if_done() {
-  if (std::ranges::any_of(regions_, [](const Region& one) { return one.awaited > 0 || one.held_until; })) return;
+  const auto is_awaited = [](const Region& one) { return one.awaited > 0 || one.held_until; };
+  // The next map is of use only whole, and a seal that an earlier round has ordered will do.
+  if (haste_ == Haste::kCanWait && need_ == Need::kCoverage ? !all_are_met()
+                                                            : std::ranges::any_of(regions_, is_awaited))
+    return;
   // Not from inside a reply's handler, as the round may go on to reset().
   scope_.post([done = round_done_] { done.set({}); });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,6 +24,20 @@ struct Offer {
   // These two mean the same as in SealReply.
   uint64_t weeks_inherited = 0;
   std::string week_problem;
+  // This is a hash of what the request had of the overrides, apart from the region's own.
+  uint64_t other_overrides = 0;
+  // This is the URL of the node that has sealed it.
+  std::string maker;
+};
+
+// When a region that has been sealed is sealed anew.
+enum class Need {
+  // In every round.
+  kNewSeals,
+  // Only if its seal covers less than the request asks for. Otherwise new overrides go into a reseal.
+  kCoverage,
+  // Only as often as keeps its worker going, as no snapshot is to have the seal.
+  kUpkeep,
 };
 
 // Orders the seals of one map from the regions' crews, round by round, and keeps the best that come back.
@@ -34,7 +49,10 @@ class SealOrders {
 
   // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
   // `patience`. A seal that comes later is there for the next manifest.
-  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste);
+  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste,
+                                    Need need = Need::kNewSeals);
+  // Cuts that patience short.
+  void end_round_within(Duration time);
   // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
   std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
   // One for each unanswered request whose seal could still become the best. They have only their overrides.
@@ -103,8 +121,11 @@ class SealOrders {
   // Gives a request the present time.
   void date(pb::SealRequest& request) const;
   bool is_from_the_future(const pb::Seal& seal) const;
-  // Sends the region's request.
+  // Sends the region's request. `on_reply` gets the reply, and the offer in it if there is one.
   void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
+  // Whether the region needs no new seal in this round.
+  bool can_stand(RegionId id) const;
+  void let_stand(RegionId id);
   bool awaits_cars(const Region& region) const;
   void ask_those_that_waited();
   void start_new_workers();
@@ -113,6 +134,7 @@ class SealOrders {
   void ask(RegionId id, Worker& asked);
   void keep_news(RegionId from, const pb::SealReply& reply);
   void ask_for_reseals();
+  void ask_for_reseal(RegionId id, const std::string& url, std::function<void()> then);
   void take_reseal(RegionId id, Offer offer);
   bool take_offer(RegionId id, Worker& worker, Offer offer, const store::Coverage& at_least);
   void log_late_regions() const;
@@ -122,6 +144,7 @@ class SealOrders {
   const Calendar& calendar_;
   MapKey map_;
   Haste haste_ = Haste::kPromised;
+  Need need_ = Need::kNewSeals;
   Crews crews_;
   IdVector<RegionId, Region> regions_;
   // The key is the number of the call.
