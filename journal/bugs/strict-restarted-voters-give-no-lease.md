@@ -7,3 +7,7 @@ Status: fixed by [votes that outlast a restart](../lasting-votes.md) for query n
 **Cause.** By reading: the manifest in service still names the killed runs as voters, and a new run does not vote for its former one.
 
 **Test.** `ServiceStory.TheyGoOnThoughTheyHaveJustRestarted`.
+`RebootedQueryNodes.GoOnWithEveryIngestNodeDown` is the expected failure for a reboot.
+
+**Weighed on paper for 0.11.1:** letting the ingest nodes seat a new life in place of the last at its URL, with no switch. But a switch needs the consent of only one query voter, and the last life may have given it, or said farewell, to an ingest node that is now away.
+Every later switch would also have to stop the new life, which no manifest names. So most ingest nodes would need the change on their disks, in order with their promises. That is what a manifest and its switch are, so no code was written.
