@@ -22,7 +22,16 @@ page.on('response', (response) => {
 });
 
 const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)), place);
-const click = async (place) => page.mouse.click(...(await pixelOf(place)));
+const isInView = async (place) =>
+  page.evaluate(([x, y]) => document.elementFromPoint(x, y) === map.getCanvas(), await pixelOf(place));
+
+// The page does not move its map under a pointer that has just moved.
+async function click(place) {
+  if (!await isInView(place)) await page.evaluate((center) => void map.jumpTo({center}), place);
+  await page.mouse.move(...(await pixelOf(place)));
+  await page.mouse.click(...(await pixelOf(place)));
+}
+
 const choose = (label) => page.locator('label', {hasText: label}).click();
 // The page also asks which jams are running, at any time.
 const isJamOrder = (response) => /"jam /.test(response.request().postData() ?? '');
@@ -392,8 +401,6 @@ async function aSecondPageThatMayOnlyQueryShowsANewJam() {
   await second.close();
 }
 
-const isInView = async (place) =>
-  page.evaluate(([x, y]) => document.elementFromPoint(x, y) === map.getCanvas(), await pixelOf(place));
 const placesOf = (source) => page.evaluate(async (id) =>
   (await map.getSource(id).getData()).features.map(({geometry}) => geometry.coordinates), source);
 

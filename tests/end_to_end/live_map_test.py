@@ -121,6 +121,11 @@ class Page(DemoCluster):
         self.browse("live_map_browser.js", SECRET, ROAD_NAME, str(self.pid))
 
 
+class PageOnOtherScreens(DemoCluster):
+    def test_in_a_browser(self):
+        self.browse("live_map_screens.js")
+
+
 class PageWithoutCars(DemoCluster):
     profile = "motorbike"
 

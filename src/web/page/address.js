@@ -17,6 +17,11 @@ export function keepInAddress(name, values) {
   history.replaceState(null, '', address);
 }
 
+/** @param {Date} instant One that is not valid gives no text. */
+function byOwnClock(instant) {
+  return new Date(instant.getTime() - instant.getTimezoneOffset() * 60_000).toJSON()?.slice(0, 16) ?? '';
+}
+
 /**
  * Fills a form from the address, and from then on writes each change of it back.
  * @param {string} id
@@ -25,8 +30,13 @@ export function keepFormInAddress(id) {
   const form = /** @type {HTMLFormElement} */ (byId(id));
   for (const input of form.querySelectorAll('input')) {
     const kept = keptInAddress(input.name);
-    if (input.type === 'datetime-local') input.value = kept[0] ?? '';
+    const isTime = input.type === 'datetime-local';
+    if (isTime) input.value = byOwnClock(new Date(kept[0]));
     else if (kept.includes(input.value)) input.checked = true;
-    input.onchange = () => keepInAddress(input.name, new FormData(form).getAll(input.name).map(String).filter(Boolean));
+    input.onchange = () => {
+      const values = new FormData(form).getAll(input.name).map(String).filter(Boolean);
+      // A link may be opened in another time zone, so it holds the instant and not the clock's reading.
+      keepInAddress(input.name, isTime ? values.map((local) => new Date(local).toJSON() ?? '') : values);
+    };
   }
 }

@@ -33,6 +33,11 @@ export function isNotFound(problem) {
   return problem instanceof Refusal && problem.code === 'not_found';
 }
 
+/** @param {unknown} problem */
+export function isUnavailable(problem) {
+  return problem instanceof Refusal && problem.code === 'unavailable';
+}
+
 /** @param {number} ms */
 export function pause(ms) {
   return new Promise((resume) => setTimeout(resume, ms));

@@ -37,7 +37,9 @@ export function showNoStatus(reason, nodes) {
 export function showLoss(url, nodes) {
   if (!byId('lost').hidden) return;
   const name = nodes.find(({node}) => node.url === url)?.node.name ?? url;
-  show('lost', `This page’s node, ${name}, is lost. What you see is no longer live.`);
+  // A browser with no network still reaches a node on its own machine, so being offline may not be the cause.
+  const whose = navigator.onLine ? 'This page’s' : 'This browser is offline, or this page’s';
+  show('lost', `${whose} node, ${name}, is lost. What you see is no longer live.`);
   nodes.filter(({node, alive}) => alive && node.url !== url && /^https?:/.test(node.url))
     .sort((a, b) => Number(b.node.role === 'QUERY') - Number(a.node.role === 'QUERY'))
     .slice(0, MOST_LINKS)

@@ -1,5 +1,5 @@
 // Orders for the demo's simulator. They leave the question on show, so that its answer can be seen to change.
-import {call, pause} from './api.js';
+import {call, isUnavailable, pause} from './api.js';
 import {byId, messageOf, show, withdraw} from './dom.js';
 import {lineFeature, toLonLat} from './geo.js';
 
@@ -35,7 +35,9 @@ export function demoTools(view) {
    * @param {string} line
    */
   async function order(line) {
-    const {jams = []} = await call('Order', {line});
+    const {jams = []} = await call('Order', {line}).catch((problem) => {
+      throw isUnavailable(problem) ? new Error('The simulator does not answer. Is it running?') : problem;
+    });
     ++orders;
     showJams(jams);
   }

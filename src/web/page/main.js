@@ -1,4 +1,4 @@
-import {keptInAddress} from './address.js';
+import {keepInAddress, keptInAddress} from './address.js';
 import {call, NodeLost, pause} from './api.js';
 import {areaTool} from './area_tool.js';
 import {regionLabels, showLoss, showNoStatus, showStatus} from './cluster_panel.js';
@@ -20,8 +20,11 @@ const LONGEST_WITHOUT_REFRESH_MS = 10_000;
  */
 function offerTools(view, tools) {
   let tool = tools.match;
+  const kept = ['chosen', 'tool'].flatMap(keptInAddress).find((name) => Object.hasOwn(tools, name));
+  if (kept) /** @type {HTMLElement} */ (byId('tools').querySelector(`[value=${kept}]`)).click();
   onChoice('tools', (name) => {
     tool = tools[name];
+    keepInAddress('chosen', [name]);
     show('hint', tool.hint);
   });
   view.onClick(async (place) => {
@@ -38,7 +41,7 @@ function offerTools(view, tools) {
 }
 
 /**
- * Repeats the clicks that the address holds, and leaves the map where the address has it.
+ * Repeats the clicks that the address holds. The map moves only if this screen hides what the link's sender could see.
  * @param {Question} question
  * @param {Record<string, Tool>} tools Only those that ask, so that a link can never give an order.
  */
@@ -47,8 +50,7 @@ async function askAsInAddress(question, tools) {
   const clicks = keptInAddress('at').map((text) => text.split(',').map(Number));
   const isPlace = (/** @type {number[]} */ at) => at.length === 2 && Math.abs(at[0]) <= 180 && Math.abs(at[1]) <= 90;
   if (!Object.hasOwn(tools, name) || clicks.length > 2 || !clicks.every(isPlace)) return;
-  /** @type {HTMLElement} */ (byId('tools').querySelector(`[value=${name}]`)).click();
-  question.holdsMapStill = true;
+  question.holdsMapStill = keptInAddress('panned').length > 0;
   for (const [lon, lat] of clicks) await tools[name].click([lon, lat]);
   question.holdsMapStill = false;
 }

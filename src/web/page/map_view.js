@@ -1,7 +1,7 @@
 // The map: its roads, and what is drawn over them.
-import {keepFormInAddress} from './address.js';
+import {keepFormInAddress, keepInAddress, keptInAddress} from './address.js';
 import {fetchTile} from './api.js';
-import {byId, element, isPhone, isUprightPhone, onChoice} from './dom.js';
+import {byId, element, isUprightPhone, onChoice} from './dom.js';
 import {nearestOn, toLonLat} from './geo.js';
 import * as maplibre from './maplibre-gl.mjs';
 import {mapStyle, RAMP, STREET_ZOOM, TILE_SCHEME, VIEWS} from './style.js';
@@ -15,6 +15,7 @@ const NEAR_ROAD_PX = 5;
 const TOOLTIP_GAP_PX = 14;
 // A finger never moves off a road as a mouse does, so its tooltip goes after this time.
 const TAPPED_TOOLTIP_MS = 3000;
+const POINTER_REST_MS = 3000;
 
 maplibre.addProtocol(TILE_SCHEME, async ({url}, {signal}) =>
   ({data: await fetchTile(url.replace(`${TILE_SCHEME}://`, 'web/tiles/'), signal)}));
@@ -27,9 +28,10 @@ function linesOf({geometry}) {
 
 export class MapView {
   /** @type {Record<string, GeoJSON.Feature[]>} */
-  #drawn = {route: [], stops: [], drivers: []};
+  #drawn = {route: [], others: [], stops: [], drivers: []};
   /** @type {{x: number, y: number} | undefined} */
   #pointer;
+  #pointedAt = 0;
   #tooltipEnd = 0;
 
   /** @param {Replies['Overview']} overview */
@@ -46,13 +48,18 @@ export class MapView {
       doubleClickZoom: false,
       attributionControl: false,
     });
-    this.map.on('mousemove', ({point}) => this.#describeRoadAt(point));
+    this.map.on('mousemove', ({point}) => {
+      this.#pointedAt = performance.now();
+      this.#describeRoadAt(point);
+    });
     this.map.on('mouseout', () => this.#describeRoadAt(undefined));
     this.map.on('touchend', () => {
       clearTimeout(this.#tooltipEnd);
       this.#tooltipEnd = setTimeout(() => this.#describeRoadAt(undefined), TAPPED_TOOLTIP_MS);
     });
     this.map.on('idle', () => this.#describeRoadAt(this.#pointer));
+    this.map.on('moveend', () => this.#drawn.stops.length > 0 && this.#noteIfPanned());
+    this.map.on('resize', () => this.keepInView(0));
     this.map.getCanvas().style.cursor = 'crosshair';
 
     byId('ramp').style.background = `linear-gradient(to right, ${RAMP.map(([flow, colour]) => `${colour} ${flow}%`)})`;
@@ -94,19 +101,39 @@ export class MapView {
     return onRoad && (this.map.getZoom() >= STREET_ZOOM ? onRoad : {place: onRoad.place});
   }
 
+  /** Whether no panel or edge hides a stop, a part of a route or the best driver. */
+  #hasAllInView(places = this.#placesOnShow()) {
+    return places.every((place) => [-MARGIN_PX / 2, MARGIN_PX / 2].every((px) => {
+      const {x, y} = this.map.project(place);
+      return document.elementFromPoint(x + px, y + px) === this.map.getCanvas();
+    }));
+  }
+
   /**
-   * Moves the map, if a panel or the edge hides a stop, a part of the route, the best driver or one of these places.
+   * Moves the map, if any of that is hidden, or one of these places.
    * @param {LonLat[]} more
    */
   reveal(...more) {
-    const marks = [...this.#drawn.stops, ...this.#drawn.drivers.slice(0, 1)]
-      .map(({geometry}) => /** @type {GeoJSON.Point} */ (geometry).coordinates);
-    const places = /** @type {LonLat[]} */ ([...marks, ...this.#drawn.route.flatMap(linesOf).flat(), ...more]);
-    const isClear = (/** @type {LonLat} */ place) => [-MARGIN_PX / 2, MARGIN_PX / 2].every((px) => {
-      const {x, y} = this.map.project(place);
-      return document.elementFromPoint(x + px, y + px) === this.map.getCanvas();
-    });
-    if (!places.every(isClear)) this.#fit(places, this.map.getZoom());
+    const places = [...this.#placesOnShow(), ...more];
+    if (!this.#hasAllInView(places)) this.#fit(places, this.map.getZoom());
+    this.#noteIfPanned();
+  }
+
+  /** Does the same, unless the user has moved the answer out of view, or may be about to click. */
+  keepInView(restMs = POINTER_REST_MS) {
+    const isLeftAlone = !this.map.isMoving() && performance.now() - this.#pointedAt >= restMs;
+    if (isLeftAlone && keptInAddress('panned').length === 0) this.reveal();
+  }
+
+  #placesOnShow() {
+    const {stops, drivers, route, others} = this.#drawn;
+    const marks = [...stops, ...drivers.slice(0, 1)].map(({geometry}) => /** @type {GeoJSON.Point} */ (geometry));
+    const lines = [...route, ...others].flatMap(linesOf);
+    return /** @type {LonLat[]} */ ([...marks.map(({coordinates}) => coordinates), ...lines.flat()]);
+  }
+
+  #noteIfPanned() {
+    keepInAddress('panned', this.#hasAllInView() ? [] : ['1']);
   }
 
   /** Skips a turn while the map is moving or loading, so that a slow node or browser is never given a backlog. */
@@ -123,7 +150,11 @@ export class MapView {
       padding.bottom += innerHeight - calls.top;
     } else {
       padding.left += calls.right;
-      if (isPhone()) {
+      // There is room to the left of the legend and the cluster, and between them. The larger is taken.
+      const left = Math.min(cluster.left, legend.left);
+      if ((left - calls.right) * innerHeight > (innerWidth - calls.right) * (cluster.top - legend.bottom)) {
+        padding.right += innerWidth - left;
+      } else {
         padding.top += legend.bottom;
         padding.bottom += innerHeight - cluster.top;
       }

@@ -91,7 +91,8 @@ export class Question {
       present(answer, asked.firstMs);
       this.#cited = {snapshot: answer.snapshot, askedAt};
       this.#cite();
-      if (isFirst && !this.holdsMapStill) this.view.reveal();
+      if (!isFirst) this.view.keepInView();
+      else if (!this.holdsMapStill) this.view.reveal();
     }
     asked.failure = typeof answer === 'string' ? answer : undefined;
   }

@@ -158,8 +158,9 @@ export function mapStyle() {
       roads('speeds', 'speeds', SPEED_COLOUR),
       roads('regions', 'cells', colourBy('region')),
       roads('cells', 'cells', colourBy('cell')),
-      ROAD_NAMES, REGION_NAMES,
-      ...discs('drivers', 10, 12), ...discs('stops', 13, 3),
+      ROAD_NAMES, ...discs('drivers', 10, 12), ...discs('stops', 13, 3),
+      // Of labels that meet, the later one is drawn.
+      REGION_NAMES,
     ],
   };
 }
