@@ -4,10 +4,13 @@
 
 #include "base/clock.h"
 #include "base/random.h"
+#include "map/barriers.h"
+#include "map/geometry.h"
 #include "map/paging/index.h"
 #include "map/placing/snap.h"
 #include "support/map_in_parts.h"
 #include "support/maps.h"
+#include "support/network_builder.h"
 
 namespace kestrel::map {
 namespace {
@@ -45,6 +48,32 @@ TEST(Pager, HasAllThatPlacingNeedsOnceItSaysSo) {
     const Coordinate place = strip().junction(strip().segment(SegmentId{id}).head);
     while (!map.pager()->ask(map, place)) std::this_thread::sleep_for(1ms);
     expect_same_roads(map, strip(), SegmentId{id});
+  }
+  EXPECT_EQ(map.pager()->file().status().faults, 0);
+}
+
+TEST(Pager, HasAllThatPlacingACarNeedsAtJunctionsOfOneWayRoads) {
+  using Flow = test::NetworkBuilder::Flow;
+  constexpr uint32_t kColumns = 30;
+  const Plane plane{Coordinate::from_degrees(10, 45)};
+  test::NetworkBuilder builder;
+  for (uint32_t at = 0; at < 1000 * kColumns; ++at) {
+    const uint32_t row = at / kColumns;
+    const JunctionId id = builder.add_junction(plane.to_coordinate({at % kColumns * 200.0, row * 200.0}));
+    if (at % kColumns > 0) builder.add_road(JunctionId{at - 1}, id, row % 2 == 0 ? Flow::kForward : Flow::kBackward);
+    if (row > 0) builder.add_road(JunctionId{at - kColumns}, id);
+  }
+  const Map whole = test::make_map(std::move(builder).finish(), {.region_segments = 16'000});
+  const Map map = in_parts(whole);
+  const MapBarriers none;
+  const IdRange<JunctionId> last = whole.region(RegionId{whole.regions().size() - 1}).junctions;
+  for (uint32_t id = last.first.value; id < last.last.value; id += 97) {
+    const Pin car{.place = whole.junction(JunctionId{id}), .starts_under = &none};
+    while (!map.pager()->ask(map, car.place)) std::this_thread::sleep_for(1ms);
+    const std::vector<Pin> cars(50, car);
+    std::vector<Snap> snaps(cars.size());
+    snap(map, cars, snaps);
+    EXPECT_TRUE(std::ranges::equal(snaps[0].positions(), snap(whole, car).positions()));
   }
   EXPECT_EQ(map.pager()->file().status().faults, 0);
 }

@@ -320,7 +320,8 @@ class Arms {
 void JunctionLoads::for_each_segment(const auto& visit) const {
   for (uint64_t arms = arms_; arms != 0; arms &= arms - 1) {
     for (const PieceRow row : {kForwardRow, kBackwardRow}) {
-      visit(SegmentId{pieces_.row(row)[std::countr_zero(arms)] & WayWord::kSegmentMask});
+      // The id of a one-way road's missing direction would lead to a page that nobody has asked for.
+      if (const SegmentId id = WayWord::segment(pieces_.row(row)[std::countr_zero(arms)]); id.valid()) visit(id);
     }
   }
 }
