@@ -25,9 +25,9 @@ const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)),
 const isInView = async (place) =>
   page.evaluate(([x, y]) => document.elementFromPoint(x, y) === map.getCanvas(), await pixelOf(place));
 
-// The page does not move its map under a pointer that has just moved.
 async function click(place) {
   if (!await isInView(place)) await page.evaluate((center) => void map.jumpTo({center}), place);
+  // The page leaves its map alone from here on, as the pointer is on it.
   await page.mouse.move(...(await pixelOf(place)));
   await page.mouse.click(...(await pixelOf(place)));
 }

@@ -4,7 +4,7 @@ import {areaTool} from './area_tool.js';
 import {regionLabels, showLoss, showNoStatus, showStatus} from './cluster_panel.js';
 import {demoTools} from './demo_tools.js';
 import {byId, isPhone, messageOf, onChoice, show} from './dom.js';
-import {MapView} from './map_view.js';
+import {isPanned, MapView} from './map_view.js';
 import {matchTool} from './match_tool.js';
 import {onMetricChange, useProfile} from './metric.js';
 import {Question} from './question.js';
@@ -50,7 +50,7 @@ async function askAsInAddress(question, tools) {
   const clicks = keptInAddress('at').map((text) => text.split(',').map(Number));
   const isPlace = (/** @type {number[]} */ at) => at.length === 2 && Math.abs(at[0]) <= 180 && Math.abs(at[1]) <= 90;
   if (!Object.hasOwn(tools, name) || clicks.length > 2 || !clicks.every(isPlace)) return;
-  question.holdsMapStill = keptInAddress('panned').length > 0;
+  question.holdsMapStill = isPanned();
   for (const [lon, lat] of clicks) await tools[name].click([lon, lat]);
   question.holdsMapStill = false;
 }

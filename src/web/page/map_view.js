@@ -15,7 +15,6 @@ const NEAR_ROAD_PX = 5;
 const TOOLTIP_GAP_PX = 14;
 // A finger never moves off a road as a mouse does, so its tooltip goes after this time.
 const TAPPED_TOOLTIP_MS = 3000;
-const POINTER_REST_MS = 3000;
 
 maplibre.addProtocol(TILE_SCHEME, async ({url}, {signal}) =>
   ({data: await fetchTile(url.replace(`${TILE_SCHEME}://`, 'web/tiles/'), signal)}));
@@ -26,12 +25,16 @@ function linesOf({geometry}) {
   return geometry.type === 'MultiLineString' ? geometry.coordinates : [];
 }
 
+/** Whether the user has moved the answer out of view. The address keeps that for a reload or a link. */
+export function isPanned() {
+  return keptInAddress('panned').length > 0;
+}
+
 export class MapView {
   /** @type {Record<string, GeoJSON.Feature[]>} */
   #drawn = {route: [], others: [], stops: [], drivers: []};
   /** @type {{x: number, y: number} | undefined} */
   #pointer;
-  #pointedAt = 0;
   #tooltipEnd = 0;
 
   /** @param {Replies['Overview']} overview */
@@ -48,10 +51,7 @@ export class MapView {
       doubleClickZoom: false,
       attributionControl: false,
     });
-    this.map.on('mousemove', ({point}) => {
-      this.#pointedAt = performance.now();
-      this.#describeRoadAt(point);
-    });
+    this.map.on('mousemove', ({point}) => this.#describeRoadAt(point));
     this.map.on('mouseout', () => this.#describeRoadAt(undefined));
     this.map.on('touchend', () => {
       clearTimeout(this.#tooltipEnd);
@@ -59,7 +59,7 @@ export class MapView {
     });
     this.map.on('idle', () => this.#describeRoadAt(this.#pointer));
     this.map.on('moveend', () => this.#drawn.stops.length > 0 && this.#noteIfPanned());
-    this.map.on('resize', () => this.keepInView(0));
+    this.map.on('resize', () => isPanned() || this.reveal());
     this.map.getCanvas().style.cursor = 'crosshair';
 
     byId('ramp').style.background = `linear-gradient(to right, ${RAMP.map(([flow, colour]) => `${colour} ${flow}%`)})`;
@@ -119,10 +119,9 @@ export class MapView {
     this.#noteIfPanned();
   }
 
-  /** Does the same, unless the user has moved the answer out of view, or may be about to click. */
-  keepInView(restMs = POINTER_REST_MS) {
-    const isLeftAlone = !this.map.isMoving() && performance.now() - this.#pointedAt >= restMs;
-    if (isLeftAlone && keptInAddress('panned').length === 0) this.reveal();
+  /** Does the same, unless the user has moved the answer out of view, or is pointing at the map. */
+  keepInView() {
+    if (!isPanned() && !this.#pointer && !this.map.isMoving()) this.reveal();
   }
 
   #placesOnShow() {
