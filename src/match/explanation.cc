@@ -320,6 +320,8 @@ class Explainer {
     chain.roads_cost = drive->jumps ? jump_cost : std::min(jump_cost, drive->cost * weight);
     chain.cost = option.cost + chain.roads_cost;
     if (option.link == Link::kStands) chain.speed_m_s = 0;
+    if (option.link == Link::kDrives && !terms.is_straight)
+      chain.cost += odds_.way_round_cost(before.reading, at_, drive->length_m);
     if (!is_clocked) return chain;
     const float seconds = odds_.seconds(before.reading, at_);
     const float m_s = odds_.mean_speed(before.reading, at_, std::max(drive->length_m, line_m));

@@ -35,6 +35,14 @@ float leap_cost(float step_cost) {
   return std::max(step_cost, kLeastLeapCost);
 }
 
+// With no times, a way that dwarfs the trace's long steps is as rare as a skip of the clock. This goes from 0 to 1 as
+// it does so. The way is so many of those long, and spans so many steps between fixes.
+float dwarfing_of(double long_steps, size_t steps) {
+  constexpr float kLongSteps = 2.5F;
+  constexpr float kDwarfingSteps = 6;
+  return ramp(static_cast<float>(long_steps) / static_cast<float>(steps), kLongSteps, kDwarfingSteps);
+}
+
 }  // namespace
 
 Odds::Odds(const Readings& trace, std::span<const Reading> readings, AlongRoads is_along_roads)
@@ -138,12 +146,14 @@ float Odds::line_cost(size_t from, size_t to) const {
   return dwarfing == 0 || is_along_roads_(start, end) ? 0 : dwarfing * clock_skip_cost(line_m);
 }
 
-// With no times, a step that dwarfs the others is as rare as a skip of the clock. This goes from 0 to 1 as it does so.
+float Odds::way_round_cost(size_t from, size_t to, float length_m) const {
+  if (trace_.is_timed || !trace_.judges_ways_round) return 0;
+  const float share = dwarfing_of(length_m / trace_.long_step_m, to - from) - dwarfing_share(from, to);
+  return share > 0 ? share * clock_skip_cost(length_m) : 0;
+}
+
 float Odds::dwarfing_share(size_t from, size_t to) const {
-  constexpr float kLongSteps = 2.5F;
-  constexpr float kDwarfingSteps = 6;
-  const double steps = distance_m(readings_[from].place, readings_[to].place) / trace_.long_step_m;
-  return ramp(static_cast<float>(steps) / static_cast<float>(to - from), kLongSteps, kDwarfingSteps);
+  return dwarfing_of(distance_m(readings_[from].place, readings_[to].place) / trace_.long_step_m, to - from);
 }
 
 bool Odds::is_drawn(size_t from, size_t to) const {

@@ -50,6 +50,8 @@ class Odds {
   float skip_discount(size_t from, size_t to, float line_m) const;
   // What the length of the line between two true readings costs by itself. With no times, nothing else judges it.
   float line_cost(size_t from, size_t to) const;
+  // With no times: what a drive adds to that, if its roads dwarf the other steps more than its line does.
+  float way_round_cost(size_t from, size_t to, float length_m) const;
   // Whether it is long only because its road is straight, as in a route's own line, which has no times.
   bool is_drawn(size_t from, size_t to) const;
 

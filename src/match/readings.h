@@ -42,6 +42,8 @@ struct Readings {
   bool is_timed = false;
   // With no times, only the trace's other steps show that one is too long. This is the length of its longer ones.
   double long_step_m = 0;
+  // Whether such a step is judged by its roads too, as it is from version 7 of the rule on.
+  bool judges_ways_round = false;
 };
 
 }  // namespace kestrel::match

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "map/geometry.h"
+#include "match/ends.h"
 #include "match/explanation.h"
 #include "match/tidy.h"
 #include "match/workspace.h"
@@ -383,8 +384,10 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool ke
   std::vector<Fix> distinct;
   distinct.reserve(indexes.size());
   for (const uint32_t index : indexes) distinct.push_back(fixes[index]);
-  const Readings trace{distinct};
+  Readings trace{distinct};
+  trace.judges_ways_round = true;
   return trip_of(map, trace, keeps_to_roads).map([&](Trip trip) {
+    if (!trip.marks.empty()) trip.confidence *= trust_in_ends(trace, trip, fair_within_m(trip));
     dispute_impossible_drive(trace, top_m_s_of(map), trip);
     mark_as_given(fixes, indexes, trip);
     return trip;

@@ -171,6 +171,33 @@ TEST_F(Fare, LeavesOutTwoNearStraysWithoutTimes) {
   test::expect_known_bug("back-untimed-match-bills-stray", metres() < 1.2 * 1350);
 }
 
+TEST(StrayFix, TwoWithoutTimesAreLeftOutIfTheRoadsToThemAreALongWayRound) {
+  const test::Town town{R"(
+    D---E---F---G---H
+    |   |   |   |   |
+    A---B---C---I---J)",
+                        {.column_m = 200, .row_m = 200}};
+  const Plane plane{town.place('A')};
+  std::vector<Fix> fixes(20);
+  for (int at = 0; at < 20; ++at) fixes[at].place = plane.to_coordinate({50 + 150.0 * at, 0});
+  fixes.insert(fixes.begin() + 5, {{0, plane.to_coordinate({600, 400})}, {0, plane.to_coordinate({850, 400})}});
+  EXPECT_NEAR(value_or_fail(match_trip(town.map(), fixes)).length_cm() / 100.0, 2850, 30);
+  EXPECT_GT(value_or_fail(match_trip(town.map(), fixes, false, map::kSixthSnapRule)).length_cm() / 100.0, 4000);
+}
+
+TEST_F(Fare, IsNotSureOfStraysAtTheStartThatPassForAStandAndABriskDrive) {
+  std::fill_n(places_.begin(), 3, Metres{400, 200});
+  places_[1].east += 8;
+  places_[2].east -= 8;
+  std::vector<Fix> fixes(places_.size());
+  for (int64_t at = 0; Fix & fix : fixes) {
+    fix = {30'000 * at, plane_.to_coordinate(places_[at])};
+    ++at;
+  }
+  EXPECT_LT(value_or_fail(match_trip(map_, fixes)).confidence, 0.8);
+  EXPECT_GT(value_or_fail(match_trip(map_, fixes, false, map::kSixthSnapRule)).confidence, 0.8);
+}
+
 TEST_F(Fare, IsTheSameWhicheverFixesAreSentTwice) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     Random random{seed};
