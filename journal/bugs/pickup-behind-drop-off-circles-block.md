@@ -11,4 +11,4 @@ The 12 m are the least that counts as just past for a driver.
 
 **Tests.** `JustPast.HoldsForAPickupJustBehindTheDropOff` and `Pairs.APointJustBehindAStopIsReachedWithItInEveryCall`.
 
-**Cost.** Such a leg does not start where the last has ended. A point that lies behind a junction still takes the drive.
+**Cost.** Such a leg does not start where the last has ended, so the route's line is up to 12 m longer than its distance. The oracles of B9 and G9 allow for that on just those legs. Keeping the car at the stop would avoid it, but then a point's positions would depend on the point before it. A point that lies behind a junction still takes the drive.
