@@ -21,6 +21,16 @@ Status: fixed. Found by a tester (a model).
 
 **The points on open roads** occur with nothing closed too. Nearly all lie within 10 m of a place that is in time, which squares of 4 m cannot part, or are points that `Matrix` places on another road than their own. About 1 in 10,000 is neither, and was not traced.
 
+**A failed attempt on those.** A square in which a reached and an unreached street meet could count as not reached. On the same 150 areas, these are the points that are held and take over 240 s, and those that are left out and take under 135 s.
+
+| An unreached street's vote | Far, but held | Near, but left out |
+|---|---|---|
+| As a reached one's | 122 | 405 |
+| Twice that | 99 | 479 |
+| Four times that | 94 | 500 |
+
+Each point that is mended costs three others, and three quarters stay, so it was not kept. An area in the plane cannot part a bridge from the street below it.
+
 **Tests.** `Isochrone.AnInboundOneHoldsNoRoadFromWhichAMatrixTakesMuchLonger` and `Isochrone.UnderRandomClosuresHoldsAlmostNoRoadForWhichAMatrixTakesMuchLonger`.
 
 **Cost.** Moving a pickup is a search. An outbound area took 2.2 ms with nothing closed, 4.8 ms with 5% of all ways closed and 12 ms with 20%. Slices of 25 m in place of 60 m took about twice as long. Inbound areas took 2.2 to 2.5 ms.

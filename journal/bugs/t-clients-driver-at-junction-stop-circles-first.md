@@ -12,6 +12,8 @@ Status: fixed. Found by a tester (a model), in a rule that was not yet released.
 
 **A first version** had no such legs at all. On 1,000 towns that left one trip with no answer, whose only way on led through a private road that a stop in there opens.
 
+A second let the matching call's short cut keep any pass that took no time to reach, and so disagreed with `verify` by a turn's cost in two of those towns.
+
 **Tests.** `Pairs.ADriverWhoStartsAtAStopMakesItAtOnce`, and `test_that_stop_may_not_be_made_on_a_later_pass` for the oracle.
 
 **Cost.** Such a trip is slower by what the later pass had saved. In the matching call, a drop-off whose best pass is ruled out is searched again as a small matrix.

@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "query/closures.h"
+#include "support/town.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -42,6 +45,26 @@ TEST(PlacesInReach, APlaceOfUnknownAgeHidesNoOldOne) {
         own.centre(), own.centre(), 20'000);
     EXPECT_TRUE(oldest.unknown);
     EXPECT_EQ(oldest.as_of, kNow - 5min);
+  }
+}
+
+// On a split map, the row from a driver with a `via` straight to the target may be searched all the same.
+TEST(PlacesInReach, ARowThatIsOfNoUsePassesNoPlace) {
+  const test::Town town{"A-B-C-D-E", {.column_m = 5000}};
+  const Closures open{town.map(), {}};
+  snapshot::pb::Manifest manifest;
+  snapshot::set_places(std::array{SquareFeed{Square::at(town.place('C')), 0, false, 6000, 30}}, *manifest.add_seals());
+  snapshot::set_places(std::array{SquareFeed{Square::at(town.place('A')), 0, false, 6000, 30}}, *manifest.add_seals());
+  snapshot::set_places(std::array{SquareFeed{Square::at(town.place('E')), 0, false, 6000, 30}}, *manifest.add_seals());
+  const snapshot::PlaceIndex places{manifest, std::vector<std::optional<Instant>>{kNow - 1h, kNow, kNow}};
+  const auto at = [&](char name) { return std::array{map::snap(town.map(), {.place = town.place(name)})}; };
+  for (const std::vector<uint32_t>& needless : {std::vector<uint32_t>{}, {0}}) {
+    PairTimes pairs{town.map(), at('A'), at('E')};
+    overlay::Search search;
+    ASSERT_TRUE(pairs.solve_here(open.costs(), search));
+    std::vector<Coordinate> passed;
+    pairs.take(&places, passed, needless);
+    EXPECT_EQ(passed.empty(), !needless.empty());
   }
 }
 

@@ -73,6 +73,12 @@ bool Errands::is_made_earlier(const Errand& errand, const Stop& stop) const {
   return rule_.version >= 7 && start_for(map_, errand.driver, errand.first_stops(), stop).count < errand.driver.count;
 }
 
+bool Errands::may_be_later_pass(const Errand& errand) const {
+  const Stop& stop = errand.stops[errand.best->index];
+  const auto is_there = [&](map::Position at) { return stop.has_arrival(map_, at); };
+  return is_made_earlier(errand, stop) && std::ranges::none_of(errand.driver.positions(), is_there);
+}
+
 void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
   if (errand.points == 0 || !errand.legs.empty()) return;
   errand.legs.resize(errand.points);
@@ -104,8 +110,7 @@ void Errands::solve_drop_offs(const overlay::Costs& costs, overlay::Search& sear
   for (Errand& errand : errands_) {
     if (!errand.is_drop_off) continue;
     errand.best = errand.drop_off().find_best(costs, search, times_ms.subspan(errand.first_row), measures_, regions_);
-    if (errand.best && errand.best->time_ms > 0 && is_made_earlier(errand, errand.stops[errand.best->index]))
-      errand.best.reset();
+    if (errand.best && may_be_later_pass(errand)) errand.best.reset();
     if (!errand.best) add_legs(costs, errand);
   }
 }

@@ -27,6 +27,8 @@ class Errands {
   net::Task<Result<>> solve(AcrossRegions& regions, PairTimes& own);
   void append_places(std::vector<Coordinate>& places) const;
 
+  // Those that have a `via`, whose own rows are of no use.
+  std::span<const uint32_t> sources() const { return span_of(sources_); }
   // The source must have a `via`.
   std::span<const Stop> stops_of(int source) const { return errand_of(source).stops; }
 
@@ -80,6 +82,8 @@ class Errands {
   void add_rows(Errand& errand, std::span<const map::Snap> targets, Side& sources) const;
   // Whether some position of the driver may not go to this first stop, as it is at another way to pass that point.
   bool is_made_earlier(const Errand& errand, const Stop& stop) const;
+  // Whether a DropOff, which knows nothing of that, may have found its best from such a position.
+  bool may_be_later_pass(const Errand& errand) const;
   void add_legs(const overlay::Costs& costs, Errand& errand) const;
   // Takes the times of the matrix's own search. One that fails gets its legs.
   void solve_drop_offs(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
@@ -94,7 +98,6 @@ class Errands {
   const map::SnapRule& rule_;
   // The errands are sorted by source, so that errand_of() can use a binary search.
   std::vector<Errand> errands_;
-  // The sources that have a `via`, whose own rows are of no use.
   ShortList<uint32_t, 16> sources_;
   // These two hold those of all errands.
   Stops stops_;

@@ -157,7 +157,7 @@ void MatrixJob::list_points_without_answers(Response& response) const {
 }
 
 Result<v1::MatrixResponse> MatrixJob::reply() {
-  matrix_ = pairs_.take(places_, passed_);
+  matrix_ = pairs_.take(places_, passed_, errands_ ? errands_->sources() : std::span<const uint32_t>{});
   if (errands_) errands_->fold_into(matrix_, places_, passed_);
   if (!request_.with_distances()) matrix_.lengths_cm.clear();
   for (const Reached& one : reached_) set_reached(one.pair, matrix_);

@@ -49,8 +49,12 @@ const std::vector<uint32_t>& PairTimes::times_ms() {
   return matrix_.times_ms;
 }
 
-overlay::Matrix PairTimes::take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) {
+overlay::Matrix PairTimes::take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed,
+                                std::span<const uint32_t> needless) {
   times_ms();
+  const size_t columns = targets.point_count();
+  for (const uint32_t source : needless)
+    std::fill_n(matrix_.times_ms.data() + source * columns, columns, overlay::kNoPath);
   if (places != nullptr && places->has_stale() && has_pairs()) find_places_passed(*places, passed);
   return std::move(matrix_);
 }

@@ -38,8 +38,10 @@ class PairTimes {
   // Once it is solved, with a row or a column for each point.
   const std::vector<uint32_t>& times_ms();
   // Call it once, when it is solved. The matrix has a row or a column for each point. Its searches keep no paths, so
-  // `passed` gains the stale places that a path of that length could pass. Without `places` it gains none.
-  overlay::Matrix take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed);
+  // `passed` gains the stale places that a path of that length could pass. Without `places` it gains none. The rows of
+  // the `needless` sources are blank, whether or not they were searched.
+  overlay::Matrix take(const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed,
+                       std::span<const uint32_t> needless = {});
 
   Side sources{overlay::Direction::kFromSource};
   Side targets{overlay::Direction::kToTarget};
