@@ -45,7 +45,7 @@ All of that benchmark's drivers are in their first 75 s, so each has a `Rewind`,
 In the test's queues whose fixes are each 0 to 60 s late, following again took 77,000 more matches for about 129,000 fixes.
 
 A stored probe takes 17 bytes for 16, and each part 8 more. A driver who has left takes about 130 bytes of its owner's memory for an hour, by the sizes of the types.
-The memory of a `Rewind` was not counted, and [at full size it kept a cluster from recovering](bugs/lead-regions-take-turns-after-a-fault.md).
+The memory of a `Rewind` was not counted, and [at full size it kept a cluster from recovering](bugs/lead-regions-take-turns-after-a-fault.md). [Both have since been cut](owners-memory.md).
 A clock that is put back by 15 to 60 s, with no sequences, now mutes its driver for that long. It was noticed after 15 to 35 s.
 
 The issue asked for fewer rules. The five guesses are gone, but the code has grown by some 400 lines, and spare tracks remain for backlogs.

@@ -1,6 +1,6 @@
 # Regions went on taking turns long after a zone came back
 
-Status: fixed in part. At full size the cluster now recovers within 70 s of a zone's return, but [its traffic nodes are still larger than with 0.11.0](../where-the-time-goes.md#the-fourth-run). Found by the run at full size, before 0.11.1 was released.
+Status: fixed in part. At full size the cluster recovered within 70 s of a zone's return. Since then, [a gap has come to cost no more than with 0.11.0](../owners-memory.md), which has not run at full size. Found by the run at full size, before 0.11.1 was released.
 
 **Seen.** One zone of three was cut off for 100 s, with 120 M segments and 8 M drivers. Five minutes after it came back, regions still took turns and pushes were refused on and off.
 Each traffic node had 460 bytes for each of its segments, where 0.11.0 had 260.
@@ -41,3 +41,4 @@ The old and new code were also compared once on 400 random queues with late, los
 **Wrong guesses.** A restart from checkpoints gives drivers no `Rewind`, as its replay leaves no gap. Returning free pages was not enough: of 357 MB that were free after the first fix, only 165 were in whole pages.
 
 **What is left.** For 75 s after a gap, an owner still needs about 30% more than in calm. Nearly half of that is the saved track, of 432 bytes.
+[A later fix](../owners-memory.md) gives most drivers no `Rewind`, and replaces the third step above and its test.
