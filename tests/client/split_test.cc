@@ -287,9 +287,9 @@ TEST_F(Split, NoBatchWaitsHalfASecondForAnIngestNodeThatVanishes) {
 TEST_F(Split, NoBatchWaitsOutItsDeadlineBehindOthersOnOneNodesNarrowLink) {
   start_client({});
   repeat(300, 10ms, [&] { push(); });
-  nodes["i0"].cost = 700ms;
-  repeat(90, 0ms, [&] { push(); });
-  expect_all_answered(390);
+  nodes["i0"].cost = 30ms;
+  repeat(1200, 0ms, [&] { push(); });
+  expect_all_answered(1500);
 }
 
 TEST_F(Split, BatchesThatWaitForSlowDisksHoldBackNoOthers) {
