@@ -34,6 +34,21 @@ A seal does not list the closures of other regions, so the leader notes with eac
 | Checkpoints in every round until each next region has sealed | That is most of a large switch |
 | Give drivers a place, to choose them by | A seal must not tell who was where |
 
+## Runs
+
+The cluster is an eighth of the mission's: 7.5 M segments, 750,000 drivers, three machines of one core, and an override every 7 s. All of it shared 14 GB of memory. Each row is one run, and the changes were not measured apart.
+
+| | Query nodes | Seconds for each move | The least free disk, in MiB | Pushes refused |
+|---|---|---|---|---|
+| Before | 3 | 53, and the roll-back was stopped after 130 | 901 in the first move | From the second move on |
+| After | 3 | 41, 53, and the third had not ended at 200 | 1,143, 1,075, 914 | For 24 s in the third |
+| After | 1 | 43, 48, 53, 54 | 1,149, 1,066, 1,008, 989 | None |
+
+Both runs with three query nodes failed as the maps' pages were evicted, and the simulator stalled with the nodes. An earlier such run had 13.9 GB of the 14 in the processes' own memory. The disks were not short in either.
+So only the last row shows four moves, and there is no run of the old program to set beside it.
+
+A traffic node took about 1.5 GB in calm, and at most 1.9, 2.2, 2.3 and 2.5 GB in those four moves. That growth is not traced. Of a move, about 8 s pass before the next map is placed, and 20 to 28 s go to restoring and replaying.
+
 ## Wrong guesses
 
 The first version asked only a member of the region's crew for the reseal. In simulation an adopter was dismissed just after its seal, and the override then waited 12 s for the slow owner. The leader now asks the seal's maker.

@@ -1,6 +1,6 @@
 # Several map switches in a row fill the ingest nodes' disks
 
-Status: fixed. Found by a tester (a model), with real processes of 0.11.0, in 2 runs of 2.
+Status: fixed for the disk. The case passed with one query node, and [ran out of memory](../ending-a-switch.md#runs) in its third move with its own three. Found by a tester (a model), with real processes of 0.11.0, in 2 runs of 2.
 
 **Seen.** An eighth of a cluster, with an eighth of the documented disk, switched to a map with 2% of its ways changed, rolled back, and did so again. The moves took 35, 56, 55 and 74 s. In the third or fourth, all three disks fell under 512 MiB free, and every push and override was refused for 8 to 20 s. A fifth refused them for 85 s. No first or second move did. [An earlier fix](stress-switch-outgrows-sizing.md) had dealt with the disk.
 

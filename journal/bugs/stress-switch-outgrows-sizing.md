@@ -27,3 +27,4 @@ Before [the fixes for stalls](size-switch-stalls-under-large-fleet.md), the peak
 
 **In 0.11.1,** inherited drivers [no longer spread](brink-map-switches-fill-disk.md), and the leader gives no region of the next map an owner until all of them fit (`Switching.TrafficNodesStartNoneOfAMapUntilAllOfItFits`).
 It goes by what a segment of the served map takes, so the memory of a replay has only the tenth that is always kept free.
+A traffic node's peak still [grows with each move](../ending-a-switch.md#runs), from 1.3 to 1.6 times its usual memory in four.
