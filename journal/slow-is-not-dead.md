@@ -21,6 +21,7 @@ Every remedy for a dead owner was also applied to a late one. Each cost the same
 | A restarted node got one region at a time, each by way of a follower's copy at the lowest priority | It takes those that others are still restoring at once, and the rest as their owner, while it has under 70% of the busiest node's segments |
 | It was ready with no region | It is ready once it has 70% of an even share and no region is 30 s behind, or after 100 s |
 | In calm, a region left a node for one with 70% of its load | That is 50% if their sizes are alike and the first has not been behind |
+| Any late seal or change of owner took the period from 15 s to 5 s, which tripled the seals just when cores were short | The longer period stays while seals take over 5 s, each node has advanced in 20 s, and each region in 45 s |
 | The usual feed was refused 30 s after a region was full | It is taken while the backlog is at most 75 s of work, has not grown by a quarter, and is being sealed |
 
 ## Measured
@@ -50,7 +51,13 @@ The changes were not timed one by one. The 75 s came while one node with 12 regi
 
 - If the workers of all traffic nodes hang, on machines that they share with the ingest nodes, adoption begins about 35 s later.
 - A stopping node whose regions do not all move takes its whole 50 s. Those regions then start from checkpoints, and so lose [some of their jams](summary-takeovers.md).
+- While the longer period stays for lack of cores, a single region that is stuck is noticed up to 45 s later.
 - A new owner that cannot reach a source which the leader still hears waits 30 s for it.
+
+## What still breaks it
+
+The leader waits 20 s for a seal, and one that comes later is made again. In the simulation, a node whose seals all take that long delivers none, and ingest nodes adopt its regions in the end.
+Answering the next request with the late seal would mend that, if both name the same previous seal and overrides. It was not tried.
 
 ## Saying so beforehand
 

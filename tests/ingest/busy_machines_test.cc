@@ -3,6 +3,7 @@
 
 #include "ingest/owner/owners.h"
 #include "ingest/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -41,10 +42,9 @@ class BusyMachines : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  // The third has a machine to itself, so it may help.
   size_t ingest_nodes_jobs() {
-    size_t jobs = 0;
-    for (const Machine* node : cluster_.ingest) jobs += cluster_.jobs[node].started;
-    return jobs;
+    return cluster_.jobs[cluster_.ingest[0]].started + cluster_.jobs[cluster_.ingest[1]].started;
   }
 
   SimulatedCluster::SharedMachines shared_;
@@ -60,7 +60,7 @@ TEST_P(BusyMachines, LoseNoWorkAndGetNoMoreHoweverTheirSpeedsChange) {
   const Instant start = world_.now();
   const size_t jobs = ingest_nodes_jobs();
   for (int spell = 0; spell < 6; ++spell) {
-    for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(10ms, 1300ms);
+    for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(10ms, 2500ms);
     watch_for(world_.between(20s, 60s));
   }
   EXPECT_EQ(begun_again_, 0);
@@ -71,7 +71,7 @@ TEST_P(BusyMachines, LoseNoWorkAndGetNoMoreHoweverTheirSpeedsChange) {
 TEST_P(BusyMachines, HandOverEveryRegionWithItsStateInARollingRestart) {
   const Instant start = world_.now();
   const size_t jobs = ingest_nodes_jobs();
-  for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(200ms, 500ms);
+  for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(500ms, 1200ms);
   watch_for(30s);
   for (Machine* node : cluster_.traffic) {
     cluster_.stopping = {node};
@@ -90,7 +90,7 @@ TEST_P(BusyMachines, HandOverEveryRegionWithItsStateInARollingRestart) {
 }
 
 TEST_P(BusyMachines, RestoreEveryRegionOnceAfterAPowerCut) {
-  for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(900ms, 1100ms);
+  for (SimulatedCluster::Core& core : cores_) core.each_job = world_.between(2s, 2300ms);
   for (Machine* node : cluster_.traffic) node->cut_power();
   for (Machine* node : cluster_.ingest) node->cut_power();
   watch_for(3s);
@@ -108,6 +108,43 @@ TEST_P(BusyMachines, AreRelievedByIngestNodesInTimeIfTheirWorkersHang) {
   for (const Machine* node : cluster_.traffic) cluster_.jobs[node].delay = 1h;
   world_.run_for(4min);
   EXPECT_LT(cluster_.longest_wait(start), timers::kProbeInSnapshotWithin);
+}
+
+TEST(VeryBusyMachines, DeliverSealsThatTakeOverTwentySeconds) {
+  SimulatedCluster cluster{1};
+  cluster.world.run_for(30s);
+  for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 12s;
+  cluster.world.run_for(30s);
+  const Instant start = cluster.query->now();
+  cluster.world.run_for(2min);
+  const auto is_newer = [&](const snapshot::Freshness& one) { return one.complete_as_of > start; };
+  test::expect_known_bug("slow-seals-are-thrown-away", std::ranges::all_of(cluster.newest()->freshness, is_newer));
+}
+
+TEST(BusyMachinesOfAContinent, RecoverFromAPowerCutInTimeIfTheyCarryItInCalm) {
+  const SimulatedCluster::Continent continent;
+  const SimulatedCluster::SharedMachines shared;
+  std::vector<SimulatedCluster::Core> cores(3, {.each_job = 2700ms});
+  SimulatedCluster cluster{1};
+  cluster.world.run_for(1min);
+  for (const auto& nodes : {cluster.ingest, cluster.traffic}) {
+    for (size_t index = 0; index < nodes.size(); ++index) cluster.jobs[nodes[index]].core = &cores[index];
+  }
+  const Instant start = cluster.world.now();
+  cluster.world.run_for(2min);
+  ASSERT_LT(cluster.longest_wait(start), timers::kProbeInSnapshotWithin);
+  ASSERT_EQ(cluster.degraded_reason(), "");
+  std::vector<Machine*> all{cluster.query};
+  for (const auto& nodes : {cluster.ingest, cluster.traffic}) all.insert(all.end(), nodes.begin(), nodes.end());
+  for (Machine* node : all) node->cut_power();
+  cluster.world.run_for(3s);
+  for (Machine* node : all) node->start();
+  const auto has_new_probes = [&, back = cluster.query->now()] {
+    const snapshot::SnapshotPtr newest = cluster.newest();
+    return newest && std::ranges::all_of(newest->freshness, [&](const auto& one) { return one.complete_as_of > back; });
+  };
+  cluster.world.run_for(timers::kRecoveredWithin);
+  test::expect_known_bug("brink-power-cut-recovers-late", has_new_probes());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BusyMachines, testing::ValuesIn(simulation::seeds(4)));

@@ -105,6 +105,21 @@ TEST_P(Rest, SlowSealsComeInAnExtraSnapshotAndStuckOnesEndIt) {
   EXPECT_TRUE(comes_within(30s, [&] { return cluster_.regions_sealed_by(slow) == 0; }));
 }
 
+TEST_P(Rest, ItGoesOnWhileOwnersLackCoresThoughRegionsChangeHandsButNotOnceTheyHang) {
+  SimulatedCluster::Core core{.each_job = 400ms};
+  Machine& left = *cluster_.traffic[0];
+  cluster_.jobs[&left].core = &core;
+  const Instant start = world_.now();
+  cluster_.traffic[1]->kill();
+  world_.run_for(90s);
+  for (int period = 0; period < 8; ++period, world_.run_for(15s))
+    EXPECT_EQ(cluster_.newest()->rest(), timers::kLongestRest) << period;
+  cluster_.jobs[&left].delay = 1h;
+  EXPECT_TRUE(comes_within(45s, [&] { return cluster_.newest()->rest() == 0s; }));
+  world_.run_for(3min);
+  EXPECT_LT(cluster_.longest_wait(start), timers::kProbeInSnapshotWithin);
+}
+
 // An extra snapshot lists the orders that have come since its round began, but its seals lack them.
 TEST_P(Rest, AnOverrideThatAnExtraSnapshotListsStillEndsIt) {
   cluster_.jobs[cluster_.traffic[0]].delay = cluster_.jobs[cluster_.traffic[1]].delay = 2s;

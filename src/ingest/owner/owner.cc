@@ -414,6 +414,7 @@ net::Task<> Owner::start_seal() {
     return std::pair{tracker->draft(now, news, sealer->keeping_for(request)), std::move(update)};
   };
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
+  shop_.last_matched = scope_.now();
   log_.add(tracker_->take_recorded());
   net::Task<> finishing = finish_seal(std::move(call), std::move(made.first), std::move(made.second));
   // It pauses only once, or it would hardly match while its seals failed.
@@ -530,6 +531,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
     return draft ? sealer->seal(std::move(*draft), overrides, previous) : sealer->reseal(overrides, previous);
   };
   Sealed sealed = co_await work(std::move(job), is_urgent);
+  if (!is_urgent) shop_.last_matched = scope_.now();
   if (!is_urgent) sealed_vendors_ = std::move(vendors);
   const Result<> stored = co_await store_blobs(request, std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);

@@ -42,7 +42,7 @@ struct Workshop {
   bool is_follower_behind = false;
   // Whether a region waits for its first seal from this node. The loss that caused it has left many without a follower.
   bool is_taking_over = false;
-  // When an owner or a follower last finished a slice of matching.
+  // When an owner or a follower last finished a slice of matching, or a step of a seal.
   Instant last_matched = loop.now();
   // The overrides that some owner is using.
   std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;

@@ -18,6 +18,10 @@ constexpr Duration kLongestBusyPatience = 80s;
 // The regions that are adopted at once from live owners, before any adopter has caught up.
 constexpr int kFirstAdopters = 3;
 constexpr int kMostBackOff = 2;
+// A rest slows the verdicts on owners. So those that lack cores get one only while each node and each region has
+// advanced this recently.
+constexpr Duration kNodeStirsWithin = timers::kMaxSnapshotPeriod + timers::kSnapshotPeriod;
+constexpr Duration kRegionStirsWithin = 3 * timers::kMaxSnapshotPeriod;
 // With nothing new to cover, an owner shows progress by having been complete this recently.
 constexpr Duration kIdleButComplete = 5s;
 
@@ -37,6 +41,7 @@ void Crews::begin_round(MapKey map, size_t regions, Haste haste, Instant now) {
   if (overdue > timers::kOwnerPatience / 2) forgive(overdue);
   std::erase_if(nodes_advanced_,
                 [&](const auto& node) { return now - node.second > period_ + timers::kOwnerPatience; });
+  std::erase_if(nodes_stirred_, [&](const auto& node) { return now - node.second > kNodeStirsWithin; });
   map_ = map;
   haste_ = haste;
   crews_.resize(regions, Crew{.advanced = now});
@@ -62,6 +67,8 @@ void Crews::review(RegionId region, const cluster::ClusterView& view, Instant no
   if (const std::string url = owner != nullptr ? owner->url() : ""; crew.owner.url != url) {
     if (crew.owner.has_been_current || (crew.owner.has_advanced && crew.former.url.empty())) crew.former = crew.owner;
     crew.owner = hire(url, now);
+    nodes_stirred_.try_emplace(url, now);
+    crew.stirred = now;
   }
   review_adopter(region, view, now);
 
@@ -94,7 +101,7 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
                                  : !may_soon_have_owner(crew, view);
   if (!hires || urls.empty()) return;
   // One that is stopping would be gone before it had caught up. One beside a traffic node has only that node's cores.
-  const bool needs_own_cores = has_owner && !adopted && may_be_only_busy(crew);
+  const bool needs_own_cores = has_owner && may_be_only_busy(crew);
   std::vector<std::string> staying;
   for (const cluster::pb::Node& node : view.nodes()) {
     if (node.role() != cluster::pb::INGEST || node.draining()) continue;
@@ -163,7 +170,8 @@ bool Crews::note_seal(RegionId region, Worker& worker, bool covers_more, std::op
   worker.keeps_up |= is_current && worker.has_been_current;
   worker.has_been_current |= is_current;
   if (!covers_more && !is_current) return false;
-  worker.has_advanced = true;
+  if (std::exchange(worker.has_advanced, true) && now - ordered > period_) slow_seal_ = now;
+  crews_[region].stirred = nodes_stirred_[worker.url] = now;
   worker.advanced = crews_[region].advanced = nodes_advanced_[worker.url] = now;
   return true;
 }
@@ -174,6 +182,15 @@ bool Crews::are_settled() const {
     return (is_adopted ? crew.adopter : crew.owner).keeps_up && (is_adopted || crew.adopter.url.empty()) &&
            crew.former.url.empty();
   });
+}
+
+bool Crews::lack_cores(Instant now) const {
+  const auto gets_on = [&](const Crew& crew) {
+    const auto node = nodes_stirred_.find(crew.owner.url);
+    return !crew.owner.url.empty() && now - crew.stirred <= kRegionStirsWithin && node != nodes_stirred_.end() &&
+           now - node->second <= kNodeStirsWithin;
+  };
+  return slow_seal_ > now - 2 * timers::kMaxSnapshotPeriod && std::ranges::all_of(crews_, gets_on);
 }
 
 std::vector<cluster::pb::SlowOwner> Crews::verdicts() const {

@@ -46,6 +46,8 @@ struct Crew {
   // Adopters in a row that were given up on.
   int failed_adoptions = 0;
   Instant advanced;
+  // When it last advanced or got an owner. Unlike the other instants, this is never put off.
+  Instant stirred;
 };
 
 // The crews of one map's regions. This is the only judge of owners, and it goes by their seals. It has a region adopted
@@ -76,6 +78,9 @@ class Crews {
 
   // Whether each region has just one worker, who keeps up.
   bool are_settled() const;
+  // Whether seals take longer than a period, although every region is getting on. Asking more often would then only
+  // take cores from the regions that are behind.
+  bool lack_cores(Instant now) const;
   // The owners that were not getting on when the round began.
   std::vector<cluster::pb::SlowOwner> verdicts() const;
 
@@ -97,6 +102,10 @@ class Crews {
   IdVector<RegionId, Crew> crews_;
   // By URL: the nodes that have lately advanced any region, and when.
   std::map<std::string, Instant> nodes_advanced_;
+  // The same, but never put off.
+  std::map<std::string, Instant> nodes_stirred_;
+  // When an owner that had sealed before last took over a period.
+  std::optional<Instant> slow_seal_;
   uint64_t hired_ = 0;
 };
 

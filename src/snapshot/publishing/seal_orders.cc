@@ -194,7 +194,8 @@ void SealOrders::note_used() {
 
 bool SealOrders::have_latecomers_arrived() const {
   if (lacked_overrides_ && std::ranges::none_of(regions_, &Region::lacks_overrides)) return true;
-  return has_latecomer_ && std::ranges::all_of(regions_, &Region::delivered);
+  const bool were_slow = crews_.lack_cores(scope_.now()) && std::ranges::any_of(regions_, &Region::missed);
+  return (has_latecomer_ || were_slow) && std::ranges::all_of(regions_, &Region::delivered);
 }
 
 void SealOrders::reset() {

@@ -72,14 +72,15 @@ class SealOrders {
   // Call it when the seals go into a manifest.
   void note_used();
   // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now; or
-  // whether some lacked a change of overrides, and all have it now.
+  // whether some lacked a change of overrides, and all have it now. Owners that lack cores count as such workers.
   bool have_latecomers_arrived() const;
 
-  // Whether any region was late for that manifest, and whether any still is.
-  bool were_late() const { return std::ranges::any_of(regions_, &Region::missed); }
+  // Whether any region was late for that manifest, and whether any still is. The first is false while owners only lack
+  // cores, and are_calm() is then true, as a shorter period would give them more to do.
+  bool were_late() const { return std::ranges::any_of(regions_, &Region::missed) && !crews_.lack_cores(scope_.now()); }
   bool are_late() const { return !std::ranges::all_of(regions_, &Region::delivered); }
   // Whether every region had its overrides in that manifest, and none is changing hands.
-  bool are_calm() const { return !lacked_overrides_ && crews_.are_settled(); }
+  bool are_calm() const { return !lacked_overrides_ && (crews_.are_settled() || crews_.lack_cores(scope_.now())); }
 
   std::vector<cluster::pb::SlowOwner> verdicts() const { return crews_.verdicts(); }
   // Forgets everything, as when another node has taken over.
