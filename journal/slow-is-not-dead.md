@@ -19,6 +19,7 @@ Every remedy for a dead owner was also applied to a late one. Each cost the same
 | Ingest nodes adopted after 12 to 20 s, on the same cores | One beside a traffic node waits 45 s, or 80 s while any owner seals. A failure other than a time-out ends that wait |
 | A stopping node's regions filled the others to 90% of their memory. The rest went to the ingest node beside it, which had just got its memory | They fill 77%. The rest wait 15 s for the node, and so does its memory |
 | A restarted node got one region at a time, each by way of a follower's copy at the lowest priority | It takes those that others are still restoring at once, and the rest as their owner, while it has under 70% of the busiest node's segments |
+| One that was back within 1.5 s kept its regions, but was judged by its last life, and lost them as stalled 9 s later | Its owners count as new, if it had said that it was stopping |
 | It was ready with no region | It is ready once it has 70% of an even share and no region is 30 s behind, or after 100 s |
 | In calm, a region left a node for one with 70% of its load | That is 50% if their sizes are alike and the first has not been behind |
 | Any late seal or change of owner took the period from 15 s to 5 s, which tripled the seals just when cores were short | The longer period stays while seals take over 5 s, each node has advanced in 20 s, and each region in 45 s |

@@ -49,6 +49,19 @@ TEST_F(Adoption, WaitsTwoRoundsMoreForAnOwnerThatIsStarting) {
   for (int round = 1; round <= 5; ++round) EXPECT_EQ(next_round(), round == 5);
 }
 
+TEST_F(Adoption, WaitsAsLongForOneThatHasRestartedUnnoticed) {
+  cluster::pb::Layout layout = view.layout();
+  layout.mutable_nodes(0)->set_draining(true);
+  view = test::view_of(layout);
+  next_round();
+  seal_behind_by(0s);
+  view = one_traffic_and_one_ingest_node();
+  for (int round = 1; round <= 5; ++round) {
+    EXPECT_EQ(next_round(), round == 5);
+    for (const cluster::pb::SlowOwner& verdict : crews.verdicts()) EXPECT_FALSE(verdict.stalled());
+  }
+}
+
 TEST_F(Adoption, WaitsOneRoundForATrafficNodeThatLacksTheMap) {
   view = one_traffic_and_one_ingest_node(false);
   EXPECT_FALSE(next_round());

@@ -64,7 +64,10 @@ void Crews::review(RegionId region, const cluster::ClusterView& view, Instant no
     return;
   }
   const cluster::pb::Node* owner = view.owner(region, map_);
-  if (const std::string url = owner != nullptr ? owner->url() : ""; crew.owner.url != url) {
+  // A node may restart before the leader has missed it, and must not be judged by its last life.
+  const bool is_leaving = owner != nullptr && owner->draining();
+  const bool is_back = std::exchange(crew.owner_was_leaving, is_leaving) && !is_leaving;
+  if (const std::string url = owner != nullptr ? owner->url() : ""; crew.owner.url != url || is_back) {
     if (crew.owner.has_been_current || (crew.owner.has_advanced && crew.former.url.empty())) crew.former = crew.owner;
     crew.owner = hire(url, now);
     nodes_stirred_.try_emplace(url, now);

@@ -43,6 +43,8 @@ struct Crew {
   Worker adopter;
   // The owner before, until this one has caught up with it.
   Worker former;
+  // Whether the owner's node was stopping at the last review.
+  bool owner_was_leaving = false;
   // Adopters in a row that were given up on.
   int failed_adoptions = 0;
   Instant advanced;
