@@ -74,3 +74,21 @@ stretch that the car's speed in the queue explains, and half as much again. On 3
 The tests are `Tunnels.ABusyOneShowsItsBlockageInFourMinutesWheneverThatBegins` and `ButCarsWhoseFixesComeLateAreNotOverdue`. That costs 8 bytes a driver, and 2.4% more cache misses a probe.
 
 **Rate.** This is an error of the estimate, which [the families](../jam-families.md) `blocked-tunnel`, `slow-tunnel` and `very-sparse-fixes` measure.
+
+## In two minutes
+
+In 0.11.1 most blockages show within two minutes of their third probe. What held them back was the rule that overdue cars must have entered over 95 s, as a feed that fails silences all who are inside at once.
+A car is missed only after 75 s, so that took nearly three minutes. But a car that is heard to drive up to the mouth shows at once that the feed is alive, and the spread now reaches to the latest such car.
+
+These are 200 worlds of each family from seed 500,000.
+
+| Variant | `blocked-tunnel` shown | `slow-tunnel` shown | `tunnel-garage` overstated |
+|---|---|---|---|
+| Before | 7.6% | 17.5% | 0.2% |
+| A chance of 0.003 in place of one in a million | 18.3% | 22.7% | 0.3% |
+| Or the cars that drive up | 46.2% | 33.5% | 0.3% |
+| Both (chosen) | 77.7% | 55.7% | 0.3% |
+| And overdue at twice the free crossing, not three times | 82.2% | 63.9% | 0.3% |
+
+The last row blocked a free tunnel after a change of owner. With no limit on its delay, the chosen one overstated a slow tunnel whose sender stalled, so this proof gives at most 90 s, or 2.2 crossings. It must also ignore the passers whom a new owner only presumes.
+The test is `Tunnels.AndInTwoMinutesOfItsThirdProbeIfCarsHadBeenGettingThrough`.

@@ -123,6 +123,18 @@ TEST(Tunnels, ABusyOneShowsItsBlockageInFourMinutesWheneverThatBegins) {
   }
 }
 
+TEST(Tunnels, AndInTwoMinutesOfItsThirdProbeIfCarsHadBeenGettingThrough) {
+  for (const int gap_s : {6, 15, 30, 45}) {
+    for (const int blocked_s : {600, 620, 650}) {
+      Tunnel tunnel{kMain};
+      const Speeds speeds = tunnel.queue(1000, 99, 0.0, blocked_s);
+      for (int start_s = 0; start_s < 1000; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+      const int third_s = blocked_s + 2 * gap_s;
+      EXPECT_GE(tunnel.delays(third_s + 120, third_s + 200).least_s, 60) << gap_s << " s apart, from " << blocked_s;
+    }
+  }
+}
+
 TEST(Tunnels, ButCarsWhoseFixesComeLateAreNotOverdue) {
   Tunnel tunnel{kMain};
   const Speeds speeds = tunnel.queue(850, 300, 2.0, 400);

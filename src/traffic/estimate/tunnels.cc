@@ -41,6 +41,10 @@ constexpr float kPresumedLeavers = 0.04F;
 constexpr float kMostChanceIfEarly = 1e-6F;
 constexpr float kMissedAfterS = match::kLongestMoveMs / 1000.F;
 constexpr float kLeastSpreadIfEarlyS = kMissedAfterS + kSpreadS;
+// Cars that are heard to drive up to the mouth show that the feed has not failed, long before they are missed
+// themselves. A run that rests on them must be this unlikely. It then costs no more than shows a jam.
+constexpr float kMostChanceIfYoung = 0.003F;
+constexpr float kYoungBlockageS = 90;
 // Rare probes take longer to make such a run than any is awaited. Those that were given up count if it is this
 // unlikely, and those who got through were rare too: about one in 80 s at most.
 constexpr float kMostChanceIfRare = 0.0015F;
@@ -297,6 +301,26 @@ void Tunnels::add(const FirstFix& fix) {
   if (heard != INT32_MAX) std::erase_if(cars, [=](const Car& car) { return !car.is_passed && car.heard <= heard; });
 }
 
+int32_t Tunnels::approached_at(uint32_t first) const {
+  int32_t latest = Gate::kNever;
+  float behind_s = 0;
+  for (uint32_t index = corridors_[first].next[Corridors::kBehind];
+       index != Corridors::kEnd && behind_s < 2 * kApproachS; index = corridors_[index].next[Corridors::kBehind]) {
+    const Gate::Passer last = spells_.gate(index).passers[0];
+    // A passer whom a new owner only presumes has taken no time.
+    if (last.took_s != 0) latest = std::max(latest, last.entered + last.took_s);
+    behind_s += free_flow_s(index);
+  }
+  return spells_.now() + latest;
+}
+
+float Tunnels::young_lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index,
+                            int32_t lag_s) const {
+  const float lost =
+      lost_s(cars, way, index, lag_s, {kMostChanceIfYoung, kLeastSpreadIfEarlyS, approached_at(way.front())});
+  return std::min(lost, std::max(kYoungBlockageS, kLeastLostCrossings * free_flow_s(way)));
+}
+
 float Tunnels::spread_s(std::span<const uint32_t> way, uint32_t index) const {
   const auto took_s = static_cast<float>(crossing_s(way.front(), index));
   return std::max((kNextFixS + free_flow_s(way)) / kLeastSpeedShare, took_s) + kSpreadS;
@@ -331,7 +355,8 @@ float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, 
     std::erase_if(silent_s, is_given_up);
   if (std::ssize(silent_s) < kOverdueCars) return 0;
   const auto [least_s, most_s] = std::ranges::minmax(silent_s);
-  if (most_s - least_s < std::max(spread_s(way, index), proof.least_spread_s)) return 0;
+  const float fed_s = std::min(least_s, static_cast<float>(now - proof.fed_at));
+  if (most_s - fed_s < std::max(spread_s(way, index), proof.least_spread_s)) return 0;
   const float vanishers = static_cast<float>(silent_s.size() - 1) / (most_s - least_s) * Gate::kEarlierS;
   if (passers < kLeastPassersShare * vanishers || leavers > kMostLeaversShare * vanishers) return 0;
   if (chance_of_run(silent_s.size(), leavers, passers) > proof.most_chance) return 0;
@@ -366,8 +391,9 @@ std::vector<Tunnels::Delay> Tunnels::review(const Places& places, std::span<cons
     std::vector<Car>& all = lately[first];
     all.insert(all.end(), cars.begin(), cars.end());
     for (const auto rest : rests) {
-      const float seconds = std::max(lost_s(cars, way, rest.front(), lag_s, {kMostChance}),
-                                     lost_s(all, way, rest.front(), lag_s, {kMostChanceIfEarly, kLeastSpreadIfEarlyS}));
+      const float seconds = std::max({lost_s(cars, way, rest.front(), lag_s, {kMostChance}),
+                                      lost_s(all, way, rest.front(), lag_s, {kMostChanceIfEarly, kLeastSpreadIfEarlyS}),
+                                      young_lost_s(all, way, rest.front(), lag_s)});
       if (seconds == 0) continue;
       const int32_t heard = std::ranges::max(all, {}, &Car::heard).heard;
       for (const uint32_t index : rest)

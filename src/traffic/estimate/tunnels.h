@@ -73,6 +73,8 @@ class Tunnels {
   struct Proof {
     float most_chance = 0;
     float least_spread_s = 0;
+    // The spread reaches at least to this time, at which their feed is known not to have failed.
+    int32_t fed_at = Gate::kNever;
   };
 
   bool is_tunnel(uint32_t index) const;
@@ -88,6 +90,8 @@ class Tunnels {
   int32_t passed_at(uint32_t index) const { return spells_.now() + spells_.gate(index).passers[0].entered; }
   // For how long the last car to come out was unheard. 0 if another has since been heard to get through `index`.
   int32_t crossing_s(uint32_t first, uint32_t index) const;
+  // When a car was last heard to drive along the road that leads to a tunnel.
+  int32_t approached_at(uint32_t first) const;
   float spread_s(std::span<const uint32_t> way, uint32_t index) const;
   int32_t oldest_awaited(std::span<const uint32_t> way, uint32_t index) const;
   void add(std::span<const Vanished> cars, Inside& inside) const;
@@ -97,6 +101,8 @@ class Tunnels {
   // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there, as of `lag_s` ago.
   float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, int32_t lag_s,
                Proof proof) const;
+  // The same on less proof, but only as much of it as shows a jam.
+  float young_lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, int32_t lag_s) const;
   int32_t feed_lag_s(const Places& places, std::span<const uint32_t> way) const;
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
