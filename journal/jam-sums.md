@@ -1,5 +1,7 @@
 # Jams from sums
 
+**The sums are served from 0.11.1,** in a smaller form that keeps no state. [That design](#the-sums-that-are-served) and its figures are at the end. The first design comes first, and release 0.11.0 (03246728) has its code in `experiments/jam_sums`.
+
 ## The problem
 
 The served estimator has grown by a rule for each wrong scene, to about 3,900 lines. It shows 90% to 93% of SUMO's jams within 120 s, where the probes allow about 97%.
@@ -76,7 +78,7 @@ Its figures are from before the floor was rebuilt, and it was not run again. Bot
 
 ## The baseline for 0.11.1
 
-The sums still build and score with the matcher and floor of 0.11.1, on their old weights. They are not served yet.
+The sums still build and score with the matcher and floor of 0.11.1, on their old weights. They were not served yet.
 These runs are `kestrel_bench sums-score --seed 9`, with 5% and 15% of cars sending, on recordings of `bench/record_sumo --world short`. Porto has seed 9002, and Monaco 9002 and 9005.
 Both estimators were fitted on other seeds of these two cities, so this is a baseline and no verdict. *Before* is the served estimator without the fixes to passers, second phones, tunnels and the bound.
 
@@ -98,15 +100,101 @@ These are from `kestrel_bench jam-families --worlds 100`. The sums were fitted o
 | Shown: `long-waves`, `sparse-fixes`, `moved-100-200-m` | 84%, 81%, 28% | 100%, 100%, 78% |
 | Overstated: `kerb-stops`, `tunnel-garage`, `new-owners-rank` | 0.3%, 0.1%, 3.2% | 1.2%, 1.7%, 4.5% |
 
-## The steps to serving them
+## The sums that are served
 
-They now ship if at least 94% of jams show in time, most blocked tunnels do, false jams stay under 0.25%, and trips are no worse in SUMO or with the real cabs.
-A probe's whole CPU may grow by a tenth, and the rules on fixes and old queues and the earlier cases must hold. None of these steps has been begun.
+They were to ship if, on a city that nothing was fitted on, at least 94% of jams show in time and false jams stay under 0.25%. Most blocked tunnels had to show, and trips had to be no worse in SUMO or with real cabs.
+A probe's whole CPU could grow by a tenth, and the rules on fixes and old queues and the earlier cases had to hold.
 
-1. **Score what would be served.** `Options::jam_estimator` replaces the served delays. Add a mode that takes the greater of the two for each segment, before the floor. The two may miss different jams, and their false jams may add up, so this figure decides whether the rest is worth doing.
-2. **Refit.** Record San Francisco for its lights, beside Porto and Monaco, and judge on a city that no fit or choice has seen. The weights have seen Malta too, so either drop it from the fit or use a fifth extract. This needs SUMO and PyTorch. Delete old examples first, as the matcher has changed.
-3. **Take each leg once.** Check that a `Rewind`, a spare track and a replay give the sums no leg twice, and that old fixes raise no jam. Run `tests/traffic` with the combination, above all its tests of fixes' order, old queues and tunnels.
-4. **Add a first look.** Ask the network only where the served estimator has no jam yet, and two cars have lost more than a red light or are overdue at a tunnel. Judge that by `bench/counts`. The whole replay of Porto took 2% to 4% longer with the sums, in one run each, but most of that time may be the scorer's.
-5. **Give them to followers.** `JamEstimator` needs a `serialize` that the test of kept members covers, with the limits of `traffic/privacy.h`. The network must give the same bits on every node, or its verdicts must travel with the owner's steps as the served one's do.
-6. **Give them a summary,** from feature level 4. Until then a new owner has only the served estimator for its first minutes, which `--lose-owners` scores.
-7. **Move the code and weights into `src/traffic`,** and run the real cabs and the earlier cases.
+### Which jams were late
+
+The first design kept numbers for every car and every driven segment. Traffic nodes have no room for that, and it would have needed a summary, a copy for followers, and its own rules for repeated and overtaken fixes.
+So the first question was whether the late jams lack evidence, or only a verdict. A model that always gives its largest answer shows how many could be reached from the spells, gates and floor's cars that an owner already has.
+
+| Jams shown in time, by the answers of every 10 s | Porto, of 1,426 | San Francisco, of 2,133 |
+|---|---|---|
+| With no sums | 90.9% | 89.5% |
+| At most, where two drivers within 250 m have lost 15 and 8 s | 97.9% | 98.2% |
+| Or 40 and 15 s | 97.9% | 98.1% |
+| Or only where under 120 s already show within 80 m | 97.8% | 97.9% |
+| Or only where one has moved up, or has lost over 105 s | 97.3% | 97.7% |
+| Or only where at most 15% of the cars were passed | 97.3% | 97.0% |
+| With all of those four | 96.6% | 96.3% |
+
+So over three quarters of the late jams already had two held drivers in the owner's state. `Jams` does not survey them, or bounds its guess by what they have lost so far. No new evidence was needed.
+
+### The design
+
+`src/traffic/estimate/sums` runs after the floor, and only raises delays.
+
+1. **A first look** takes the segments on which a car is or was held up, and applies the four rules of that table. It also leaves out a road with over three cars held within 80 m, a place with no feed, and any car whose last fix may be old.
+2. **Forty sums** for each segment are made from its spells, its gate, the floor's cars and the delay that it has so far. They are pooled over seven windows, as in the first design.
+3. **A network** of 10,593 weights gives the delay, up to 120 s and five times what the second driver has lost. It skips inputs of 0, and uses no exponential, so that it gives the same bits everywhere.
+4. The answer is rounded to about a fifth, as each new speed makes work for the query nodes.
+
+It keeps nothing from one round to the next. So there is no new format or protocol, a follower computes the same speeds, a summary has all that it needs, and it takes no memory between rounds.
+
+Tunnels needed no model. [One more proof](bugs/traffic-jam-between-sparse-fixes-unseen.md#in-two-minutes) in `Tunnels` shows most blockages in time.
+
+### What was tried
+
+The first fits were on Porto and San Francisco, and were judged on their seed 13 by the answers of every 10 s, which shows about half a point fewer than the scorer does. Without sums, they showed 88.3% and 88.4%.
+
+| Step | San Francisco: shown, false | Porto: shown, false | Drawn tests that fail, of 396 |
+|---|---|---|---|
+| Only the rule of two drivers | 96.3%, 0.148% | 94.5%, 0.116% | 18 |
+| With the rules on moving up, passed cars and shown jams, and no family's answer may exceed its worst true one outside a jam | 95.4%, 0.150% | 93.2%, 0.120% | 3 |
+| With the floor's passed cars, a line of three for cars that only stand, and a least delay | 94.5 to 95.0%, 0.154 to 0.161% | 93.2 to 93.7%, 0.114 to 0.123% | 2, in the one fit tried |
+| No family's answer may exceed its worst true one in a jam either (undone) | 94.7 to 95.3%, 0.165% | 92.7 to 93.2%, 0.12% | 2 or 3 |
+
+The 18 were red lights, kerbs and ranks, so the rules cost a point and a half and stay. The last failures were a steadily slow road and a drop-off, which no family had. `slow-road` and `drop-off` were added for them.
+
+**The first verdict on Malta failed,** with 93.8% shown and 0.280% false jams, on seeds 9002 to 9006. Most of the new false jams were at ranks.
+
+| Change, on those same seeds | Shown, of 1,000 | False jams |
+|---|---|---|
+| No sums | 91.8% | 0.210% |
+| The first verdict | 93.8% | 0.280% |
+| The kerb is on the side that cars keep to. The model had learned that ranks are on the right | 93.8% | 0.266% |
+| A cost for any rise | 93.7% | 0.253% |
+| Dense lines are left to `Jams`, Monaco joins the fit, and a family's answer is free again in a jam (chosen) | 94.2% | 0.244% |
+
+Opening any one rule of the first look gained at most 0.1 points there. Opening all of them gained 0.6, for 0.04 points more false jams.
+The last row is one of five fits with different costs. Two of them failed `Queues.CarsThatParkInNoOrderAreNoStandstill`, so a new fit must be run against `traffic_test`.
+
+### The verdict
+
+`bench/jam_sums fit FOLDER san-francisco.osm.pbf porto.osm.pbf monaco.osm.pbf` makes the weights. Nothing was fitted on Malta, but its first five seeds helped to choose the rules and the fit.
+So four more were recorded, and scored once, by `bench/jam_sums compare FOLDER malta.osm.pbf`. Both columns have the new proof for tunnels.
+
+| Malta, with 5% and 15% of cars sending | Seeds 9007 to 9010: without | With | Seeds 9002 to 9006: without | With | Condition |
+|---|---|---|---|---|---|
+| Shown within 120 s, of 902 and 1,000 | 94.2% | **95.8%** | 91.8% | **94.2%** | 94% |
+| In the worst run | 89.7% | 91.5% | 81.0% | | |
+| False jams | 0.219% | **0.245%** | 0.210% | **0.244%** | 0.25% |
+| At lights | 0.42% | 1.65% | 0.16% | 0.50% | |
+| At ranks | 15.5% | 16.0% | 11.6% | 12.8% | |
+| By lying phones | 0.25% | 0.31% | 1.15% | 1.22% | |
+| Answers in a jam that show it | 88.4% | 90.4% | 86.1% | 88.3% | |
+| Mean error of trips | 156.6 s | **156.5 s** | 159.8 s | **159.4 s** | No worse |
+| Answers over twice the truth | 5.7% | 6.0% | 6.1% | 6.3% | |
+| Time lost by the choice of driver | 64.4 s | 61.7 s | 72.3 s | 70.4 s | |
+
+The new seeds happen to be easy, and would have met 94% with no sums. Over all nine, the sums show 95.0% for 93.0%, so they remove 28% of the late jams. Both margins are thin, and the aim of 96% is not met.
+
+| Other condition | Without | With |
+|---|---|---|
+| Blocked tunnels shown in time, of 300 worlds from seed 2,000,000, with 6% in 0.11.0 | 77% | 77% |
+| San Francisco's cabs, 7,196 fares in two days: median error, mean error | 14.63%, 112.0 s | 14.59%, 111.6 s |
+| Porto's taxis with `--fold 86400`, 12 seeds: median error | 17.5% | 17.6%, ±0.1 |
+| The same with `--fold 3600` | 22.2% | 22.4%, ±0.2 |
+| Instructions for a probe, by `bench/counts` | 11,310, the budget | 12,103, which is 7.0% more |
+
+The real trips compare the programs before and after both changes. Porto's differences are within chance, though both lean the wrong way.
+In the families, `long-waves` shows 86.6% for 78.5%, and `poor-gps-jam`, `sparse-fixes` and `moved-10-50-m` gain about two points. No family's overstated answers or error rose by more than 0.1 points.
+Every drawn test of `tests/traffic` passes unchanged, though those tests did shape the rules.
+
+### What is left
+
+- In Malta, 40 of the 44 jams that no answer of the model could show had no question at all in their two minutes.
+- A raised delay is not held, so it can come and go until `Jams` has found the jam, and it goes when its place loses its feed.
+- The first design did better where phones report only after moving, or seldom, and under frozen gateways, because it could also lower a delay and read silent cars. None of that is served.

@@ -96,10 +96,9 @@ struct Counts {
   uint64_t tracks = 0;
 };
 
-class Corridors;
-class JamEstimator;
-// The result may borrow both arguments.
-using MakeJamEstimator = std::function<std::unique_ptr<JamEstimator>(const map::Map&, const Corridors&)>;
+struct JamQuestion;
+// Sets the delay of each question. Regions may call it at once.
+using JudgeJams = std::function<void(std::span<JamQuestion>)>;
 
 // Use from one thread at a time.
 class RegionTraffic {
@@ -112,9 +111,9 @@ class RegionTraffic {
     UsualSettings usual;
     // Threads explains this option.
     bool plain_threads = false;
-    // Tries another estimator of jams. It is unset in nodes, as none has beaten the served one. Set it to score one.
+    // Stands in for the model of young jams. It is unset in nodes. Set it to fit that model, or to score other weights.
     // See journal/jam-sums.md.
-    MakeJamEstimator jam_estimator;
+    JudgeJams judge_jams;
   };
 
   // Starts at free flow. Keeps a copy of `map`. It takes little memory until it hears of a driver.
