@@ -189,6 +189,9 @@ The new seeds happen to be easy, and would have met 94% with no sums. Over all n
 | The same with `--fold 3600` | 22.2% | 22.4%, ±0.2 |
 | Instructions for a probe, by `bench/counts` | 11,310, the budget | 12,103, which is 7.0% more |
 
+That count is of a fleet's first minute. In one profile of Malta among incidents, with 15% of cars sending, the sums took 6% of the samples of matching and estimating. Followers spend as much.
+Within a round they need about 32 bytes for each mark of a spell, 220 for each segment near held cars and 320 for each question. That is by the sizes of their records, and was not measured on a node.
+
 The real trips compare the programs before and after both changes. Porto's differences are within chance, though both lean the wrong way.
 In the families, `long-waves` shows 86.6% for 78.5%, and `poor-gps-jam`, `sparse-fixes` and `moved-10-50-m` gain about two points. No family's overstated answers or error rose by more than 0.1 points.
 Every drawn test of `tests/traffic` passes unchanged, though those tests did shape the rules.
