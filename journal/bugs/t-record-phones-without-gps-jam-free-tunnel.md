@@ -14,3 +14,17 @@ All such tunnels now have 6 or 7 s, as with silent phones, and a blockage still 
 **Not covered.** A last place that comes again with a speed of 0, and a tunnel whose mouth is two junctions beyond the last true fix.
 
 **Test.** `Tunnels.PhonesThatGoOnWithoutGpsJamNoFreeOneAndHideNoBlockage`.
+
+## The fix hid some standstills
+
+Status: partly fixed. Found by reading.
+
+**Seen.** Six cars stood in a tunnel in which their phones had GPS. The phones gave no speed and repeated their places, and the road had no delay.
+
+**Cause.** The last new place came while the car was still braking, so every repeat after it was left out.
+
+**Fix.** Repeats count once a phone has followed its car for 100 m along a segment of the tunnel, and down to under 60% of free flow. Each condition alone would believe a phone that loses its GPS in slow traffic, or only some way in.
+The tests are `Tunnels.AStandstillShowsWherePhonesHaveGpsAndRepeatTheirPlace` and `ButNotWhereTheyKeepTheirGpsOnlyForPartOfTheWay`.
+
+**Left.** Cars that stand in a segment's first 100 m, and phones with an `accuracy` of over 150 m, still count as silent. They show only as [a blocked tunnel](traffic-jam-between-sparse-fixes-unseen.md#in-two-minutes) does, which needs earlier passers and further probes that drive up.
+`Tunnels.AndWhereTheyGiveOnlyAVaguePlace` is expected to fail. No fix was tried for those.

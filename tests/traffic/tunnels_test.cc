@@ -78,6 +78,58 @@ TEST(Tunnels, PhonesThatGoOnWithoutGpsJamNoFreeOneAndHideNoBlockage) {
   }
 }
 
+// The phones give no speed, and have GPS until `gps_ends_m`. From there, or once they stand, they repeat their place.
+void repeat_places(Tunnel& tunnel, double gps_ends_m, const std::function<bool(DriverHash, double second)>& stands) {
+  const Plane plane{tunnel.town().place('A')};
+  std::map<DriverHash, Coordinate> held;
+  for (auto& [at_s, fix] : tunnel.uploads()) {
+    const double at_m = plane.to_metres(fix.place).east;
+    if (stands(fix.driver, at_s) || (at_m > gps_ends_m && at_m < 1200))
+      fix.place = held.try_emplace(fix.driver, fix.place).first->second;
+  }
+}
+
+TEST(Tunnels, AStandstillShowsWherePhonesHaveGpsAndRepeatTheirPlace) {
+  for (const double every_s : {4, 8}) {
+    Tunnel tunnel{kMain};
+    for (DriverHash car = 1; car <= 6; ++car) {
+      const double stops_m = 1180 - 8 * static_cast<double>(car);
+      const double start_s = 100 + 5 * static_cast<double>(car);
+      tunnel.add({.route = "ABCDEFG",
+                  .start_s = start_s,
+                  .phases = {{15, (stops_m - 40) / 15}, {5, 8}, {0, 600}},
+                  .every_s = every_s,
+                  .has_sensors = false,
+                  .driver = car});
+    }
+    tunnel.add_stream({"LBA", 0, {{15}}}, 150, 4);
+    repeat_places(tunnel, kForEverS, [](DriverHash car, double second) {
+      return car <= 6 && second > 100 + 5 * static_cast<double>(car) + (1140 - 8 * static_cast<double>(car)) / 15 + 8;
+    });
+    EXPECT_GT(tunnel.delays(330, 550).least_s, 60) << every_s;
+  }
+}
+
+// Such cars count as silent, and these went in too close together to be told from a feed that has failed.
+TEST(Tunnels, AndWhereTheyGiveOnlyAVaguePlace) {
+  Tunnel tunnel{kMain};
+  for (int place = 0; place < 6; ++place) tunnel.halt(place, 200 + 5 * place);
+  const Plane plane{tunnel.town().place('A')};
+  for (auto& [at_s, fix] : tunnel.uploads()) {
+    if (plane.to_metres(fix.place).east > 800) fix.accuracy_m = 200;
+  }
+  test::expect_known_bug("t-record-phones-without-gps-jam-free-tunnel", tunnel.delays(450, 550).least_s > 60);
+}
+
+TEST(Tunnels, ButNotWhereTheyKeepTheirGpsOnlyForPartOfTheWay) {
+  for (const double gps_ends_m : {820, 880, 950}) {
+    Tunnel tunnel{kMain};
+    tunnel.drive_every(10, tunnel.free_flow(), 0, 600, {.has_sensors = false});
+    repeat_places(tunnel, gps_ends_m, [](DriverHash, double) { return false; });
+    EXPECT_LT(tunnel.delays(5, 600).most_s, 30) << gps_ends_m;
+  }
+}
+
 TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {
   const auto delay_s = [](bool repeats, int64_t restamp_ms = 0) {
     Tunnel tunnel{kMain};

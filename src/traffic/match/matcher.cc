@@ -49,6 +49,16 @@ bool is_vague(Coordinate place, float error_m) {
   return error_m > kVagueErrorM || (place.x % kHundredth == 0 && place.y % kHundredth == 0);
 }
 
+// A phone that has followed its car far along a segment in a tunnel, and through its braking there, has GPS in it.
+bool has_braked_in_tunnel(const PieceGraph& graph, const Track& track) {
+  constexpr float kFarInsideM = 100;
+  constexpr float kBrakedShare = 0.6F;
+  const Piece piece = graph[track.spot().piece];
+  const float length_m = static_cast<float>(graph.map().segment(piece.segment).length_cm) / 100;
+  const float inside_m = length_m - graph.to_head_m(track.spot());
+  return inside_m > kFarInsideM && track.trace.motion().speed_m_s() < kBrakedShare * piece.free_flow_m_s();
+}
+
 // A phone that has lost its GPS underground may give its last place again, with no speed.
 bool repeats_place_at_tunnel(const PieceGraph& graph, const Track& track, const Fix& fix) {
   constexpr float kDrivesInSpeed = 3;
@@ -59,7 +69,7 @@ bool repeats_place_at_tunnel(const PieceGraph& graph, const Track& track, const 
   const map::Map& map = graph.map();
   const auto is_tunnel = [&](SegmentId id) { return map.segment(id).has(map::Segment::kTunnel); };
   const SegmentId segment = graph[track.spot().piece].segment;
-  if (is_tunnel(segment)) return true;
+  if (is_tunnel(segment)) return !has_braked_in_tunnel(graph, track);
   if (graph.to_head_m(track.spot()) > kMouthWithinS * motion.speed_m_s()) return false;
   for (const SegmentId next : map.leaving(map.segment(segment).head)) {
     if (is_tunnel(next) && map.segment(next).road != map.segment(segment).road) return true;
