@@ -30,15 +30,18 @@ Every remedy for a dead owner was also applied to a late one. Each cost the same
 These are single runs of an eighth of a platform, on three machines of one core and 4 GiB whose hosts take 30% of their time. The computer was shared, at a load of 50 to 115 on 32 cores.
 Traffic nodes take half of each core and ingest nodes a sixth, so almost nothing is spare.
 
-| A rolling restart | Before | Pacing, patience and a first gate | All of it |
-|---|---|---|---|
-| A batch's longest wait | Over 192 s | 113 s | 75 s, and under 40 s until the last node was ready |
-| Pushes refused | 21% | 9% | None |
-| Copies given up; adoptions | 17; 7 | 0; 6 | 0; 0 |
-| A traffic node stops; is ready, s | 50 to 52; 0 to 1 | 33 to 51; 8 to 55 | 50 to 51; 19 to 43 |
-| The whole restart | 278 s | About 390 s | 350 s |
+| A rolling restart | Before | Pacing, patience and a first gate | All but the longer period | With that too |
+|---|---|---|---|---|
+| A batch's longest wait | Over 192 s | 113 s | 75 s, and under 40 s until the last node was ready | 71 s |
+| Pushes refused | 21% | 9% | None | None |
+| Copies given up; adoptions | 17; 7 | 0; 6 | 0; 0 | 0; 3 |
+| A traffic node stops; is ready, s | 50 to 52; 0 to 1 | 33 to 51; 8 to 55 | 50 to 51; 19 to 43 | 39 to 51; 40 to 83 |
+| The whole restart | 278 s | About 390 s | 350 s | 425 s |
 
 The changes were not timed one by one. The 75 s came while one node with 12 regions faulted its map's pages in and out, and another test ran in the same memory.
+The 71 s and the three adoptions came after a node had restarted unnoticed. That was fixed afterwards, and the case was not run again.
+
+**These runs show no gain from keeping the longer period.** Traffic nodes often took 30% to 45% of a core where they had taken all that was left, but answers were about 10 s older. It stays because query nodes at full size spend 5.7 cores on staging with it, and up to 10 without.
 
 ## Wrong guesses
 
@@ -53,6 +56,7 @@ The changes were not timed one by one. The 75 s came while one node with 12 regi
 - If the workers of all traffic nodes hang, on machines that they share with the ingest nodes, adoption begins about 35 s later.
 - A stopping node whose regions do not all move takes its whole 50 s. Those regions then start from checkpoints, and so lose [some of their jams](summary-takeovers.md).
 - While the longer period stays for lack of cores, a single region that is stuck is noticed up to 45 s later.
+- A rolling restart takes up to half as long again.
 - A new owner that cannot reach a source which the leader still hears waits 30 s for it.
 
 ## What still breaks it

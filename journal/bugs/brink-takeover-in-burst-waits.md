@@ -12,7 +12,8 @@ Status: fixed. Found by a tester (a model), with real processes of 0.11.0. It is
 |---|---|---|
 | Before, with the burst begun three times | 82 s | None |
 | A failed attempt, which dealt by size alone | 127 s | A third |
-| Now | 59 s | None |
+| Dealing by backlogs | 59 s | None |
+| Now, with the longer period too | 52 s | None |
 
 In the failed attempt the restarted node got all nine of its regions back. Their replays and seals left the burst almost nothing, and a copy from that node cost about as much as it saved.
 
