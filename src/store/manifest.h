@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/coverage.h"
+#include "store/era.h"
 
 namespace kestrel::store {
 
@@ -54,6 +55,8 @@ struct Manifest {
   // Those of `recent_blobs` that must not stay long, and can be done without, ascending. A node keeps them only for
   // Budgets::fleeting_blob_time, unless a later manifest names them again.
   std::vector<BlobHash> fleeting_blobs;
+  // If it is known, only a store in this era commits the manifest. It is not saved.
+  Era built_in;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

@@ -381,6 +381,7 @@ net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {
 net::Task<Result<>> StoreClient::commit(Manifest manifest, Duration timeout) {
   pb::Manifest request;
   manifest.save(request);
+  manifest.built_in.save(*request.mutable_built_in());
   const Result<pb::Nothing> reply = co_await nodes_->call(wire::kCommit, request, timeout);
   co_return reply.map([](const pb::Nothing&) {});
 }

@@ -25,6 +25,7 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
   std::vector<store::ManifestPtr> all = accepted.furthest;
   if (accepted.newest_committed) all.insert(all.begin(), accepted.newest_committed);
   Basis basis;
+  basis.era_ = accepted.era;
   for (const store::ManifestPtr& stored : all) {
     Result<pb::Manifest> manifest = from_stored(*stored);
     if (!manifest) return error_of(manifest);

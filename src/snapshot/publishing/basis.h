@@ -15,6 +15,7 @@ class Basis {
   static Result<Basis> from(const store::Accepted& accepted, const map::Map& initial);
 
   SnapshotId last_id() const { return last_id_; }
+  store::Era era() const { return era_; }
   // The calendar when that id was drawn, or 0 if its manifest does not say.
   int64_t last_drawn_unix_ms() const { return last_drawn_unix_ms_; }
   uint64_t last_term() const { return last_term_; }
@@ -47,6 +48,7 @@ class Basis {
   };
 
   SnapshotId last_id_ = 0;
+  store::Era era_;
   int64_t last_drawn_unix_ms_ = 0;
   uint64_t last_term_ = 0;
   pb::Manifest committed_;

@@ -383,6 +383,7 @@ net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   known_ids_.insert(stored.id);
   // One that was accepted during the round may name voters that this one lacks.
   stored.seen_below = round.basis.last_id() + 1;
+  stored.built_in = round.basis.era();
   const Result<> committed = co_await store_.commit(std::move(stored));
   if (committed) {
     blobs_lost_.reset();

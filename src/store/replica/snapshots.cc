@@ -127,6 +127,10 @@ net::Task<Result<pb::Nothing>> Snapshots::on_commit(pb::Manifest& manifest) {
   if (manifest.id() == 0 || manifest.id() >> 53 != 0) {
     co_return error(Code::kInvalidArgument, "the snapshot id {} is not between 1 and 2^53", manifest.id());
   }
+  // A publisher tries every node that it knows, and after two salvages some are in a rival store.
+  if (const Era built_in = Era::from(manifest.built_in()); built_in.cluster != 0 && built_in != roster_.era())
+    co_return error(Code::kUnavailable, "snapshot {} was built on another store, or before a salvage", manifest.id());
+  manifest.clear_built_in();
   pb::ProposeRequest request;
   *request.mutable_manifest() = manifest;
   const auto accepted = co_await peers_.poll(wire::kPropose, request, kVoteTimeout, peers_.quorum());

@@ -878,6 +878,20 @@ TEST_F(DiskStory, OfTwoSalvagesAcrossACutAtMostOneSucceeds) {
   test::expect_known_bug("store-two-salvages-split-the-store", !second || !counts(kB));
 }
 
+// A publisher that has read the store before a salvage is in the place of one that has read a rival store.
+TEST_F(DiskStory, NoManifestIsCommittedInAnotherEraThanItWasBuiltIn) {
+  begin(3);
+  cluster_->stop_watching_disks();
+  const store::Era before = cluster_->node(kA).replica().status()->era;
+  cut_all_power();
+  machine(kA).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  store::StoreClient client{cluster_->operator_machine(), cluster_->urls({kA})};
+  EXPECT_FALSE(cluster_->run(client.commit({.id = 7, .built_in = before})));
+  EXPECT_TRUE(cluster_->run(client.commit({.id = 7, .built_in = cluster_->node(kA).replica().status()->era})));
+}
+
 TEST_F(DiskStory, OfTwoSalvagedStoresOneStopsWhenTheyMeet) {
   begin(5);
   cluster_->stop_watching_disks();
