@@ -101,6 +101,28 @@ TEST_P(WeekInSwitch, ItOutlastsARollBackAtTheNewMapsFirstSnapshot) {
   expect_whole_week();
 }
 
+TEST_P(WeekInSwitch, ItOutlastsAForcedSwitchUnderALeaderThatLacksTheServedMap) {
+  cluster_.assign({cluster_.traffic[0]});
+  import_week();
+  pb::OrderMapRequest request;
+  request.set_switch_to(new_.id());
+  request.set_force(true);
+  call(snapshot::kOrderMap, request);
+  world_.run_for(10s);
+  for (simulation::Machine* node : std::span{cluster_.ingest}.subspan(1)) {
+    cluster_.wrong_maps.emplace(node->url(), new_);
+    node->kill();
+    node->start();
+    world_.run_for(25s);
+  }
+  cluster_.ingest[0]->kill();
+  comes_to(new_);
+  cluster_.ingest[0]->start();
+  world_.run_for(5s);
+  ASSERT_TRUE(comes_to(new_, 90s));
+  expect_whole_week();
+}
+
 TEST_P(WeekInSwitch, ItOutlastsANewOwnerOfTheNextMap) {
   cluster_.assign({cluster_.traffic[0]});
   import_week();

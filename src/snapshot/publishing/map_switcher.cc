@@ -12,6 +12,12 @@ namespace {
 // the same time.
 constexpr Duration kOrderWaits = 500ms;
 
+bool is_held_anywhere(const cluster::ClusterView& view, const std::string& map_id) {
+  return std::ranges::any_of(view.nodes(), [key = key_of_map(map_id)](const cluster::pb::Node& node) {
+    return std::ranges::count(node.maps(), key.value) > 0;
+  });
+}
+
 }  // namespace
 
 net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served,
@@ -25,6 +31,9 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
     co_return error(Code::kUnavailable, "no next map is placed");
   }
   if (!is_accepted && is_recovering(round)) co_return error(Code::kUnavailable, "the served map comes first");
+  // Even a forced switch must carry the week over if any node has the served map.
+  if (!maps_.find(served.map()) && is_held_anywhere(*view, served.map()))
+    co_return error(Code::kUnavailable, "this node has yet to fetch map {}", served.map());
   Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
   if (!next) co_return error_of(next);
   std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_);
