@@ -48,3 +48,17 @@ A repeated import that only taught a new map's roads adds no source, so it is no
 Its first 130 seeds found the backup that lacked lapsed overrides, which a tester had found too, and [a new crash](bugs/ledger-covered-epoch-crashes-node.md).
 They also showed two limits of level 2, which the ledger now allows for. Its ids are not paced, so the two sides of a fork can draw the same one, and runs without anchors therefore begin at level 3. And its notes name no era, so a query node cannot tell two salvaged stores apart.
 Without anchors the ledger does not ask for drains, batches or orders about maps that no snapshot in service had.
+
+### A thousand seeds
+
+Each of the seeds 1 to 1,000 ran all three tests: to 776 at e5a8e7f8, and the rest with the fixes below as they came. Five failed, all after a fork or two salvages. None failed with anchors on other disks.
+
+| Seed | What it showed |
+|---|---|
+| 163 | [A manifest in a rival store](bugs/ledger-manifest-is-committed-in-rival-store.md), which is fixed |
+| 301 | [An import that goes with its only holder](bugs/ledger-removed-node-keeps-lost-import.md), which is open |
+| 413 | One id twice, just after a step back and a restore, [as in seeds 81 and 553](bugs/ledger-step-back-gives-one-id-twice.md). It was not traced further, and now takes another course |
+| 551 | One id twice, after two salvages at level 2. It was not traced, and no longer fails |
+| 776 | One id twice, after a fork at level 2 with default anchors. That is the limit of level 2 above, which the test allows for only with no anchors, so this seed still fails |
+
+At c9681c74 the tests caught 28 of the 29 bugs of `plant-store-bugs`. The random runs were tried only where no story caught one. `copies-differ-within` passed the stories and the seeds 1 to 400, so that line of `Log::append` has no test now.
