@@ -1,6 +1,7 @@
 // HTTP/2 clients that stall, frame by frame.
 #include <thread>
 
+#include "net/asio/idle_resets.h"
 #include "net/deflated.h"
 #include "net/echo_server.h"
 #include "net/frames.h"
@@ -55,6 +56,26 @@ TEST(Http2, CallsThatCrossAShutOrIgnoreItAreStillTaken) {
   EXPECT_THAT(client.read("crossing"), testing::AllOf(HasSubstr(no_streams), HasSubstr("crossing")));
   const std::string acknowledgement = frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0);
   EXPECT_THAT(client.send(acknowledgement + acknowledgement + call(5, "late")).read("late"), HasSubstr("late"));
+}
+
+TEST(Http2, AResetOfACallThatWasNeverSentEndsNoOther) {
+  EchoServer echo;
+  const std::string url = echo.start();
+  const std::string before = preface(65'535) + header(1, "POST", kEcho.path, {{"content-type", "application/json"}});
+  const std::string reset = frame(NGHTTP2_RST_STREAM, 0, 3, std::string{"\0\0\0\10", 4});
+  const std::string after = frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, R"({"receipt":"patient"})");
+  EXPECT_THAT(RawClient{url}.send(before + reset + after).read("patient"), HasSubstr("patient"));
+
+  std::string wanted = before + reset + after + frame(NGHTTP2_RST_STREAM, 0, 1, std::string(4, 0));
+  const std::string sent = wanted;
+  wanted[before.size() + 3] = 0x7f;
+  for (size_t piece = 1; piece <= sent.size(); ++piece) {
+    http2::IdleResets resets;
+    std::string passed;
+    for (size_t at = 0; at < sent.size(); at += piece)
+      resets.pass(std::string_view{sent}.substr(at, piece), [&](std::string_view bytes) { passed += bytes; });
+    EXPECT_EQ(passed, wanted) << "in pieces of " << piece;
+  }
 }
 
 TEST(Http2, UnfinishedRequestsShareOneAllowance) {

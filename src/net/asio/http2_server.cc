@@ -19,6 +19,8 @@ constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 constexpr Duration kFarewellPatience = 1s;
 // How long a caller may take to give back the window that its cancelled calls have used up.
 constexpr Duration kWindowPatience = 250ms;
+// How long a gRPC channel may take to make a call, once it may again.
+constexpr Duration kReopeningPatience = 100ms;
 // How long a proxy may take to forward the status of a gRPC call that was refused before its end.
 constexpr Duration kResetDelay = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
@@ -40,7 +42,10 @@ size_t Http2Server::on_bytes(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size() && !connection_.is_closed(); at += kPieceBytes) {
     const std::string_view piece = bytes.substr(at, kPieceBytes);
     unframed_bytes_ += piece.size();
-    if (const Result<> received = session_.receive(piece); !received) connection_.close(received.error().message);
+    idle_resets_.pass(piece, [this](std::string_view frames) {
+      if (connection_.is_closed()) return;
+      if (const Result<> received = session_.receive(frames); !received) connection_.close(received.error().message);
+    });
     // Their streams end with that, and the next calls get memory that is still in the cache.
     if (std::exchange(has_turned_away_, false) && !connection_.is_closed()) session_.send(connection_.outbox());
   }
@@ -60,6 +65,17 @@ void Http2Server::set_shut(bool is_shut) {
   is_shut_ = is_shut;
   is_shut ? session_.ask_for_no_streams() : session_.limit_streams(kMostUnanswered);
   connection_.write_soon();
+  if (!is_shut && is_of_grpc_core_) watch_reopening();
+}
+
+// gRPC 1.51 starts a call that waits for a stream only when another call begins or ends, and not when the limit rises.
+// A GOAWAY makes it take the call to a new connection.
+void Http2Server::watch_reopening() {
+  reopened_at_ = connection_.loop().now();
+  connection_.loop().after(kReopeningPatience, [this, since = reopened_at_, alive = connection_.weak_from_this()] {
+    const auto connection = alive.lock();
+    if (connection && !is_shut_ && reopened_at_ == since) go_away();
+  });
 }
 
 // Frames for a caller that does not read pile up in nghttp2, and not in the outbox.
@@ -127,7 +143,9 @@ void Http2Server::on_field(int32_t /*id*/, std::string_view name, std::string_vi
     stream.ticket.is_compressed = take_encoding(stream, name, value);
   } else if (name == "content-length") {
     stream.content_length = parse_unsigned(value).value_or(0);
-  } else if (!name.starts_with(':') && name != "te" && name != "user-agent") {
+  } else if (name == "user-agent") {
+    if (!is_of_grpc_core_) is_of_grpc_core_ = value.find("grpc-c/") != std::string_view::npos;
+  } else if (!name.starts_with(':') && name != "te") {
     request.headers.add(name, value);
   }
 }
@@ -190,6 +208,7 @@ Presence Http2Server::look_for_caller(uint64_t call, bool /*prods*/) {
 
 void Http2Server::take_header(Stream& stream) {
   opening_ = nullptr;
+  reopened_at_.reset();
   stream.stage = Stage::kBody;
   stream.ticket.head_only = stream.request.verb == "HEAD";
   // The check of Host guards against browsers, which make no gRPC calls. A channel may name many nodes as its

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "net/asio/http2.h"
+#include "net/asio/idle_resets.h"
 #include "net/asio/server_connection.h"
 
 namespace kestrel::net {
@@ -79,6 +80,7 @@ class Http2Server final : public Protocol, private http2::Events {
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
   void set_shut(bool is_shut);
   void watch_window();
+  void watch_reopening();
   void reset(int32_t id);
   void reset_later();
   void take_ping_answer(uint64_t id);
@@ -114,6 +116,11 @@ class Http2Server final : public Protocol, private http2::Events {
   // When a stream was reset with the connection's window shut, if that has not opened since.
   std::optional<Instant> window_doubted_at_;
   bool is_shut_ = false;
+  // Whether a call has come from the library beneath gRPC for Python, C++ and Ruby.
+  bool is_of_grpc_core_ = false;
+  // This is set from when the connection is opened again until its next call.
+  std::optional<Instant> reopened_at_;
+  http2::IdleResets idle_resets_;
   bool is_reset_due_ = false;
   // A call was turned away in the piece being read.
   bool has_turned_away_ = false;
