@@ -49,6 +49,9 @@ CODES = {
     504: "deadline_exceeded",
 }
 REASON = 'the node\'s "reason"'
+OWN_STATE = """frontend callers
+    http-request return status 503 if { path /own-cpu } { nbsrv(own_cpu) eq 0 }
+"""
 BALANCERS = (start_haproxy, start_nginx)
 
 
@@ -118,8 +121,11 @@ class Refusals(unittest.TestCase):
             self.addCleanup(node.shutdown)
 
     @contextlib.contextmanager
-    def balancer(self, start, haproxy_setting_to_drop, tracks=True, has_one_thread=False):
+    def balancer(self, start, haproxy_setting_to_drop, tracks=True, has_one_thread=False, changes=None):
         shipped = (DEPLOY / "haproxy/haproxy.cfg").read_text()
+        for before, after in (changes or {}).items():
+            self.assertIn(before, shipped)
+            shipped = shipped.replace(before, after)
         shipped = shipped if tracks else shipped.replace("track patient/query-0", "")
         shipped += "global\n    nbthread 1\n" if has_one_thread else ""
         settings = [shipped.replace(haproxy_setting_to_drop, "")] if start is start_haproxy else []
@@ -187,6 +193,33 @@ class Refusals(unittest.TestCase):
             wait_for("a node to get the call", lambda: FROZEN not in self.script)
         self.assertIn(status, (200, None))
         expect_known_bug("conn-haproxy-frozen-node-fails-python", status == 200)
+
+    def test_haproxy_refuses_early_only_while_it_is_out_of_cpu(self):
+        def hold():
+            held.release()
+            may_answer.wait(PATIENCE_S)
+            return 200
+
+        self.next_step = hold
+        self.start_http_nodes(self.nodes)
+        # Every call gets one long try, a node takes one, and a single call is a line.
+        small = {"add(1000)": "sub(1000)", "maxconn 100\n": "maxconn 1\n", "(crowded) ge 500": "(crowded) ge 1"}
+        for is_out_of_cpu, idle in (True, "[0-9]+"), (False, "none"):
+            held, may_answer = threading.Semaphore(0), threading.Event()
+            changes = small | {"idle = 1?[0-9]": f"idle = {idle}", "frontend callers\n": OWN_STATE}
+            with self.balancer(start_haproxy, "default-server proto h2", changes=changes) as urls:
+                pool = self.enterContext(ThreadPoolExecutor(5))
+                self.addCleanup(may_answer.set)
+                wait_for("the check", lambda: (get(urls["http"] + "/own-cpu")[0] == 503) == is_out_of_cpu)
+                calls = []
+                for _ in range(4 if is_out_of_cpu else 5):
+                    calls.append(pool.submit(send, urls, MATRIX, 300))
+                    self.assertTrue(held.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S))
+                if is_out_of_cpu:
+                    status, _, body = send(urls, MATRIX, 300, BEFORE_A_LONG_TRY_ENDS_S)
+                    self.assertEqual((status, json.loads(body)["message"]), (503, "the balancer is out of CPU"))
+                may_answer.set()
+                self.assertEqual({call.result()[0] for call in calls}, {200})
 
     def test_haproxy_replies_to_a_push_when_no_node_is_left_for_its_next_try(self):
         class KeepsConnections(Node):

@@ -2,7 +2,7 @@
 The shipped settings, with the query pods in place of their lists of nodes. DNS may give a pod another place in each
 backend, so each has its own checks, and none tracks another's. The balancer is ready once every backend has a pod.
 A pod has no maxconn, so be_conn_free is then -1, where nbsrv would count a backup server too.
-The backend `tries` holds only a table.
+The backend `tries` holds only a table, `own_cpu` has no pods, and `starved` has a maxconn.
 */}}
 {{- define "haproxy" -}}
 {{- $name := printf "%s-query.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain -}}
@@ -11,7 +11,7 @@ The backend `tries` holds only a table.
 {{- $shipped := .Files.Get "haproxy.cfg" -}}
 {{- $checks := regexFindAll `    option httpchk\n(    .*\n)*    .*/ready\n(    .*\n)*    default-server check.*\n` $shipped -1 | last -}}
 {{- $text := regexReplaceAllLiteral `(    server query-.* track .*\n)+` $shipped (print (required "no checks in haproxy.cfg" $checks) $pods) -}}
-{{- range without (regexFindAll `(?m)^backend \w+` $shipped -1) "backend tries" -}}
+{{- range without (regexFindAll `(?m)^backend \w+` $shipped -1) "backend tries" "backend own_cpu" "backend starved" -}}
 {{- $rule := printf "    http-request return status 503 if { path /ready } { be_conn_free(%s) ge 0 }\n" (trimPrefix "backend " .) -}}
 {{- $text = replace "frontend callers\n" (print "frontend callers\n" $rule) $text -}}
 {{- end -}}
