@@ -17,3 +17,5 @@ Calls between nodes are not walked. They need the secret, and protobuf's own lim
 **The fuzzer.** `built_request` reads a few bytes as a recipe, and builds from the schema a request of up to 14 MiB, which is compressed and then taken on a stack of 1 MiB, within 160 MiB.
 150 random recipes caught neither bug when I planted them again. So the test goes through every list, choice and self-holding type instead. That still missed the nesting, as the builder left out a field's head
 once its content filled the body, which had also hidden the 268 MB. With that mended, it catches both. Plant the old bug before trusting a new fuzzer.
+
+The fuzzer also builds the requests of tools and nodes, and starts from those extreme recipes.

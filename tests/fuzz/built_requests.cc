@@ -7,11 +7,14 @@
 #include <set>
 
 #include "api/usual_calls.h"
+#include "cluster/cluster.pb.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "net/deflated.h"
 #include "net/exchange.h"
 #include "net/loop_thread.h"
 #include "query/engine/glance.h"
+#include "snapshot/snapshot.pb.h"
+#include "store/wire.pb.h"
 
 namespace kestrel::fuzz {
 namespace {
@@ -147,12 +150,37 @@ bool take(net::Request request, const Descriptor& type) {
 
 const google::protobuf::ServiceDescriptor& service() { return *v1::MatrixRequest::descriptor()->file()->service(0); }
 
+struct Call {
+  std::string path;
+  const Descriptor* type = nullptr;
+};
+
+// The API's come first. The calls of tools and nodes have no service in their schemas, so they are known by name.
+const std::vector<Call>& calls() {
+  static const std::vector<Call> all = [] {
+    std::vector<Call> found;
+    for (int at = 0; at < service().method_count(); ++at) {
+      const google::protobuf::MethodDescriptor& method = *service().method(at);
+      found.push_back({fmt::format("/{}/{}", service().full_name(), method.name()), method.input_type()});
+    }
+    for (const Descriptor* one : {snapshot::pb::SealRequest::descriptor(), store::pb::InitRequest::descriptor(),
+                                  cluster::pb::Node::descriptor()}) {
+      for (int at = 0; at < one->file()->message_type_count(); ++at) {
+        const Descriptor* type = one->file()->message_type(at);
+        if (type->name().ends_with("Request")) found.push_back({"/" + type->full_name(), type});
+      }
+    }
+    return found;
+  }();
+  return all;
+}
+
 bool build_and_take(std::string_view bytes) {
   Recipe recipe{bytes};
-  const google::protobuf::MethodDescriptor& method = *service().method(recipe.below(service().method_count()));
-  const Descriptor& type = *method.input_type();
+  const Call& call = calls()[recipe.below(static_cast<int>(calls().size()))];
+  const Descriptor& type = *call.type;
   const bool is_json = recipe.below(2) == 1;
-  net::Request request{.target = fmt::format("/{}/{}", service().full_name(), method.name()),
+  net::Request request{.target = call.path,
                        .body = net::deflated(is_json ? json_of(type, recipe, 0) : proto_of(type, recipe, 0))};
   request.headers.add("Content-Type", is_json ? net::kJsonType : net::kProtoType);
   bool is_accepted = false;

@@ -1,4 +1,5 @@
-// Requests that are built from the API's schema, so that a new call or field is covered with no new code.
+// Requests that are built from the schemas of the API, the tools and the nodes, so that a new call or field is covered
+// with no new code.
 #pragma once
 
 #include "fuzz/parsers.h"

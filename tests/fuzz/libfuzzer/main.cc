@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "fuzz/parsers.h"
+#include "fuzz/built_requests.h"
 
 namespace {
 
@@ -17,6 +17,9 @@ void write_samples(const std::filesystem::path& corpus) {
     for (size_t i = 0; i < parser.samples.size(); ++i)
       std::ofstream{corpus / parser.name / fmt::format("sample-{}", i)} << parser.samples[i];
   }
+  // Chance seldom finds these, and they take too long for samples.
+  for (int count = 0; const std::string& recipe : kestrel::fuzz::extreme_recipes())
+    std::ofstream{corpus / kestrel::fuzz::built_requests().name / fmt::format("extreme-{}", count++)} << recipe;
 }
 
 const Parser& chosen_parser() {
