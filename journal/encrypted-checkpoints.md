@@ -1,5 +1,7 @@
 # Encrypting drivers' positions: built, and not kept
 
+0.11.1 does encrypt them, [with a key that is kept beside the anchor](random-keys.md). This entry has the first attempt.
+
 ## The problem
 
 Whoever has an ingest node's files can read [where held-up cars were](bugs/traffic-seals-keep-positions.md) for 6 to 31 minutes, and each driver's last fix for 10.

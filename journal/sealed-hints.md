@@ -27,7 +27,7 @@ The checks of ranges stay for both. A hint that has passed the map's check may c
 
 **The key is derived as a password's is.** At first it was one BLAKE2b of the secret. But a secret need only have 16 characters, and a caller knows all else that a seal covers. So one hint let a holder of the
 query token test guesses offline, at two fast hashes each, and the secret opens everything. Now a guess takes Argon2id with libsodium's limits for logins: two passes over 64 MB. Only query nodes derive it, once as they start.
-A random key that nodes share would leave nothing to guess, but it would have to be stored and sent to query nodes.
+A random key that nodes share leaves nothing to guess, and [0.11.1 has one](random-keys.md).
 
 **A short form.** A driver whom a trail or a memory has put on one road needs that road only once, and its distance follows from the place. With a heading in eighths of a degree and a 24-bit hash of the trail,
 such a hint has 36 characters with its seal, for 52 without one before. Other hints grow by the seal's 7. On the wire, 50 hints cost 3 to 4 µs more to parse than plain points, mostly in two allocations each.

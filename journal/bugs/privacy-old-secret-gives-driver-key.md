@@ -1,7 +1,11 @@
-# A replaced secret still gives the key of drivers' hashes
+# A replaced secret still gave the key of drivers' hashes
 
-Status: open. It is a cost of [the design](../driver-key.md#the-options).
+Status: fixed for new clusters, and open for upgraded ones. It was a cost of [the design](../driver-key.md#the-options).
 
-**Cause.** The key follows from the cluster's first secret, and is kept when the secret changes. Changing it with no previous secret retires the key, but renames every driver.
+**Cause.** The key followed from the cluster's first secret, and is kept when the secret changes.
 
-**Test.** `DriverKeyTest.DoesNotFollowFromASecretThatHasBeenReplaced` is an expected failure.
+**Fix.** The key is [drawn at random](../random-keys.md) if no probe has come before the first snapshot of feature level 4.
+
+**What is left.** Any other cluster keeps its key, since a new one renames every driver and so loses standstills. Changing the secret with no previous secret retires it for a random one, at that cost.
+
+**Tests.** `KeyKeeperTest.AReplacedSecretGivesNoKeyThoughDriversKeepTheirNames`. `DriverKeyTest.OfAnUpgradedClusterDoesNotFollowFromASecretThatHasBeenReplaced` is an expected failure.

@@ -1,6 +1,6 @@
 # A driver's position stays in the store's files for six minutes, in the seals
 
-Status: open, and impossible without wrong answers. Found by a tester (a model) while testing 0.5.0.
+Status: fixed in part. Checkpoints are [encrypted, and drop a car after two hours of silence](../random-keys.md). Forgetting it within a minute is impossible without wrong answers. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** 32 bits of a held-up driver's hash and its place were in a blob 350 s after its last fix.
 

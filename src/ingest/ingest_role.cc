@@ -53,11 +53,12 @@ struct IngestRole::Parts {
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
         heap(pipeline_thread.loop(), *workers, options.max_memory),
-        pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
-                 {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
-                  Secrets{options.credentials.token, options.previous_secret}, options.voter,
-                  CarLabels{options.car_labels}, options.usual, options.max_memory, options.votes,
-                  options.least_segments_for_forecasts, directory.self().machine()}) {
+        pipeline(
+            pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
+            {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
+             Secrets{options.credentials.token, options.previous_secret}, options.voter, CarLabels{options.car_labels},
+             options.usual, options.max_memory, options.votes, options.least_segments_for_forecasts,
+             directory.self().machine(), key_file_for(options.anchor, options.data)}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }

@@ -38,6 +38,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
                    Workers& workers, const cluster::ViewSource& views, const cluster::Leadership& leadership,
                    const PipelineOptions& options)
     : secrets_(options.secrets),
+      keys_(options.secrets, options.key_file),
       replica_(replica),
       store_(loop, own_first(options), options.self_url),
       calendar_(loop, router, options.self_url, [&replica] { return replica.status()->voters; }),
@@ -77,7 +78,10 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
     const store::ManifestPtr committed = replica_.newest_committed();
     if (!committed && replica_.status()->counts) calendar_.note_committed({});
     if (!committed || std::exchange(noted, committed) == committed) return;
-    if (const auto manifest = snapshot::from_stored(*committed)) calendar_.note_committed(*manifest);
+    if (const auto manifest = snapshot::from_stored(*committed)) {
+      calendar_.note_committed(*manifest);
+      keys_.note_committed(*manifest);
+    }
     publisher_.note_committed(committed);
   });
 }
@@ -129,6 +133,7 @@ net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
   switcher_.enrol(manifest);
   if (wrap_driver_key(manifest, secrets_, replica_.status()->cluster))
     manifest.set_renamed_stamp_ms(manifest.has_timeline() ? manifest.timeline().noted_stamp_ms() : calendar_.unix_ms());
+  keys_.renew(manifest, std::ranges::any_of(replica_.status()->backlog, &store::Backlog::bytes));
   co_return co_await fitter_.fit(manifest);
 }
 

@@ -6,6 +6,7 @@
 #include "ingest/backup_desk.h"
 #include "ingest/history/history_desk.h"
 #include "ingest/intake/intake.h"
+#include "ingest/key_keeper.h"
 #include "ingest/loss_watch.h"
 #include "ingest/map_desk.h"
 #include "ingest/overrides/override_desk.h"
@@ -36,6 +37,8 @@ struct PipelineOptions {
   size_t least_segments_for_forecasts = snapshot::kLeastSegmentsForForecasts;
   // As in --machine.
   std::string machine;
+  // For KeyKeeper.
+  std::filesystem::path key_file;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.
@@ -62,6 +65,7 @@ class Pipeline {
   net::Task<Result<>> complete(snapshot::pb::Manifest& manifest);
 
   const Secrets secrets_;
+  KeyKeeper keys_;
   store::Replica& replica_;
   store::StoreClient store_;
   snapshot::Calendar calendar_;

@@ -36,7 +36,7 @@ std::string hint_with_memory(const map::Map& map, const v1::Point& point, const 
                              std::string_view memory) {
   map::Pin asked = client::pin_of(point);
   asked.rule = pin.rule;
-  std::string hint = map::hint_for(map, asked, pin, snap, hash_with_hint_key);
+  std::string hint = map::hint_for(map, asked, pin, snap, seal_for(*pin.rule));
   map::append_memory(map, memory, hint);
   return hint;
 }
@@ -112,7 +112,7 @@ map::Pin Placer::asked_pin(const v1::Point& point, Role role, bool wants_hint) c
                                         std::string* memory) {
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
-                                   : map::take_hint(map, point.hint(), pin, snap, hash_with_hint_key);
+                                   : map::take_hint(map, point.hint(), pin, snap, seal_for(*pin.rule));
   if (given == map::HintGives::kNothing) {
     if (pin.trail != 0 || memory != nullptr) client::follow_trail(map, point, pin, memory);
   } else if (memory != nullptr) {
@@ -135,7 +135,7 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
   map::Pin pin = asked_pin(point, Role::kStart);
   map::Snap car;
   // A trail may tell a car more than it tells an end.
-  return map::take_hint(map, hint, pin, car, hash_with_hint_key) == map::HintGives::kPinAndSnap && pin.trail == 0 &&
+  return map::take_hint(map, hint, pin, car, seal_for(*pin.rule)) == map::HintGives::kPinAndSnap && pin.trail == 0 &&
          closures::is_clear_with_start(map, costs_.barriers, end, car);
 }
 
@@ -143,7 +143,7 @@ bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profil
   map::Pin pin = asked_pin(point, role);
   map::Snap snap;
   const map::Map& map = costs_.map().of(profile);
-  return map::take_hint(map, point.hint(), pin, snap, hash_with_hint_key) == map::HintGives::kPinAndSnap &&
+  return map::take_hint(map, point.hint(), pin, snap, seal_for(*pin.rule)) == map::HintGives::kPinAndSnap &&
          (role != Role::kEnd || !closures::is_beside_copies(map, pin, snap) || is_clear_by_hint(map, point, snap)) &&
          !(pin.road.segment.valid() && map::is_copy(costs_.map(), pin.road.segment));
 }

@@ -5,6 +5,7 @@
 #include "base/memory.h"
 #include "base/priority.h"
 #include "cluster/share.h"
+#include "query/hint_key.h"
 #include "query/kept_placings.h"
 #include "query/metrics/metric_view.h"
 #include "query/regions/region_work.h"
@@ -106,7 +107,10 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_shares(router);
   feed_.serve(router);
 
-  feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.wake(); });
+  feed_.on_newest([this](const snapshot::SnapshotPtr& newest) {
+    adopt_hint_key(newest->manifest.hint_key());
+    stager_.wake();
+  });
   stager_.wake();
   directory.on_change(
       [this, &directory](const cluster::ViewPtr&) { follow(*directory.view(), directory.self().name()); });

@@ -79,6 +79,7 @@ std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal) {
 }
 
 store::Manifest to_stored(const pb::Manifest& manifest) {
+  KESTREL_CHECK(!manifest.has_round_keys());
   store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString(), .map = stored_key(manifest)};
   stored.term = manifest.term();
   for (const pb::Seal& seal : manifest.seals()) {
@@ -139,9 +140,16 @@ int64_t calendar_for_reply(const Snapshot& snapshot, Instant request_arrived) {
   return snapshot.calendar_offset_ms ? to_ms(request_arrived.time_since_epoch()) + *snapshot.calendar_offset_ms : 0;
 }
 
+void drop_wrapped_keys(pb::Manifest& manifest) {
+  manifest.clear_driver_key();
+  manifest.clear_checkpoint_keys();
+  manifest.clear_round_keys();
+}
+
 pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived) {
   pb::SnapshotReply reply;
   *reply.mutable_manifest() = snapshot.manifest;
+  drop_wrapped_keys(*reply.mutable_manifest());
   for (const Freshness& region : snapshot.freshness) *reply.add_ages() = to_ages(region, request_arrived);
   reply.set_unix_ms(calendar_for_reply(snapshot, request_arrived));
   return reply;

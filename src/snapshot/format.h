@@ -44,6 +44,8 @@ Result<> check_map(const pb::Manifest& manifest, const std::string& map_id);
 
 // The `unix_ms` of a reply with that snapshot.
 int64_t calendar_for_reply(const Snapshot& snapshot, Instant request_arrived);
+// They would let whoever may read snapshots test guesses of the secret.
+void drop_wrapped_keys(pb::Manifest& manifest);
 pb::SnapshotReply to_reply(const Snapshot& snapshot, Instant request_arrived);
 Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
 

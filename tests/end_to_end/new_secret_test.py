@@ -1,13 +1,19 @@
 """A change of the secret renames no driver, and spoils no hint."""
 
+import base64
+import contextlib
 import itertools
+import json
 import shutil
 import signal
 import tempfile
 import time
 import unittest
+import urllib.request
 from pathlib import Path
 
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
 from harness import KESTREL, free_ports, post, succeed, wait_for
 from local_cluster import LocalCluster
 
@@ -39,12 +45,12 @@ class NewSecret(unittest.TestCase):
         status, reply = post(self.cluster.nodes[node].url, method, body, headers=headers)
         return reply if status == 200 else {}
 
-    def change_secret(self, lost_disk=None):
+    def change_secret(self, lost_disk=None, is_lost=False):
         cluster = self.cluster
         cluster.stop(cluster.everyone(), signal.SIGTERM)
         previous = cluster.secret_file.replace(cluster.folder / "previous")
         cluster.secret_file.write_text(f"after-{previous.read_text()}")
-        self.flags[:] = ["--previous-secret-file", previous]
+        self.flags[:] = [] if is_lost else ["--previous-secret-file", previous]
         if lost_disk:
             shutil.rmtree(cluster.nodes[lost_disk].data)
         cluster.start(cluster.everyone())
@@ -85,9 +91,42 @@ class NewSecret(unittest.TestCase):
 
         self.change_secret()
         for source in (followed, second | {"hint": hint}):
-            new_times, new_hint, new_places = answer(source)
+            new_times, _, new_places = answer(source)
             self.assertEqual((new_times, new_places), (times, places))
-            self.assertNotEqual(new_hint, hint, "the seal must follow the secret")
+        wait_for("a new key for hints", lambda: answer(followed)[1] != hint)
+
+    def test_the_admin_is_given_no_key_that_is_wrapped_with_the_secret(self):
+        headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
+        for name, node in self.cluster.nodes.items():
+            calls = f"{node.url}/kestrel.snapshot.pb.Snapshots/"
+
+            def call(method, calls=calls):
+                request = urllib.request.Request(calls + method, b"{}", headers | {"Content-Type": "application/json"})
+                with contextlib.suppress(urllib.error.HTTPError), urllib.request.urlopen(request) as reply:
+                    return json.load(reply).get("manifest")
+
+            with self.subTest(name):
+                manifest = wait_for("a snapshot", lambda: call("GetSnapshot"))
+                self.assertEqual({"driverKey", "checkpointKeys", "hintKey"} & set(manifest), {"hintKey"})
+                news = base64.b64decode(wait_for("news", lambda: call("Watch")))
+                numbers = {field.field_number for field in UnknownFieldSet(Empty.FromString(news))}
+                self.assertEqual({20, 120, 121, 122} & numbers, {121}, "of the keys, only that of hints")
+
+    def test_a_lost_secret_loses_no_standstill_and_no_checkpoint(self):
+        free_s = wait_for("an answer", self.trip_s)
+        self.start, self.sent_s = time.time() - DRIVES_S - 150, 0
+        wait_for("the standstill", lambda: self.push("ingest-0") and self.trip_s() > free_s + 100)
+        self.change_secret(is_lost=True)
+        receipt = wait_for("the push", lambda: self.push("ingest-0"))
+        floor = wait_for("it", lambda: self.call("query-0", "CheckReceipt", {"receipt": receipt}).get("snapshotId"))
+        self.assertTrue(floor)
+        self.assertGreater(wait_for("an answer", self.trip_s), free_s + 100)
+        logs = "".join(log.read_text() for log in (self.cluster.folder / "logs").iterdir())
+        self.assertIn("the secret has changed", logs)
+        self.assertNotIn("key is lost", logs)
+        self.cluster.stop(self.cluster.everyone())
+        files = (self.cluster.nodes["ingest-0"].data / "store").rglob("*")
+        self.assertTrue(any(b"KEN1" in file.read_bytes() for file in files if file.is_file()), "an encrypted blob")
 
     def test_cars_that_halted_under_the_old_secret_make_a_standstill_under_the_new(self):
         # After the second change, neither secret is the one that the key was made from.

@@ -40,7 +40,7 @@ TEST_F(DriverKeyTest, OutlastsTwoChangesOfTheSecret) {
   EXPECT_NE(key_under({"second"}), first_);
 }
 
-TEST_F(DriverKeyTest, DoesNotFollowFromASecretThatHasBeenReplaced) {
+TEST_F(DriverKeyTest, OfAnUpgradedClusterDoesNotFollowFromASecretThatHasBeenReplaced) {
   wrap_driver_key(manifest_, {"second", "first"}, kCluster);
   test::expect_known_bug("privacy-old-secret-gives-driver-key",
                          key_under({"second"}) != driver_key({}, {"first"}, kCluster));

@@ -22,5 +22,18 @@ TEST(Round, TheNextMapGetsNoRoomForWholeStatesIfTheServedOneHasNone) {
   EXPECT_EQ(round.seal_requests(switched_to(served, town.map().id(), 1), served.map(), bridge)[0].state_room(), 0);
 }
 
+TEST(Round, TakesANewKeyForDriversOnlyIfItsSealsHaveHeardOfNone) {
+  for (const int64_t fixes_stamp_ms : {0, 1000}) {
+    pb::Manifest manifest;
+    manifest.set_driver_key("derived");
+    manifest.mutable_round_keys()->set_driver_key("random");
+    manifest.add_seals();
+    manifest.add_seals()->set_fixes_stamp_ms(fixes_stamp_ms);
+    settle_keys(manifest);
+    EXPECT_EQ(manifest.driver_key(), fixes_stamp_ms == 0 ? "random" : "derived");
+    EXPECT_FALSE(manifest.has_round_keys());
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::snapshot

@@ -109,6 +109,15 @@ class Region {
     tracker_ = Succession{request, city(), city(), 2, {}, blobs, {}, Succession::Gap{}}.start(*sealer_);
   }
 
+  // Seals go on meanwhile, though seldom.
+  void hear_nothing_for(int seconds) {
+    for (int left = seconds; left > 0; left -= 100) {
+      outage_s_ += 100;
+      take(second_, second_);
+      make_seal();
+    }
+  }
+
   // Only cars that cross these roads, which go east, are heard meanwhile, and so many that stand on each.
   void cross_for(int seconds, std::span<const size_t> roads, int standing = 0) {
     for (int left = seconds; left > 0; left -= 5) {
@@ -271,6 +280,65 @@ TEST(Succession, EvidenceInTwoPartsTellsANewOwnerAsMuchAsInOne) {
   EXPECT_GT(parted.jammed(), 10);
   EXPECT_THAT((Succession{parted.request, city(), city()}.wanted()),
               testing::Contains(parted.seal().checkpoint().private_evidence()));
+}
+
+class Encrypted : public testing::Test {
+ protected:
+  // Nothing may tell the two apart but their blobs.
+  void run_until(int second) {
+    region.request.set_checkpoint_keys(std::string(kCheckpointKeyBytes, 'k'));
+    region.run_until(second);
+    clear.run_until(second);
+  }
+
+  Region region{kAmpleRoom};
+  Region clear{kAmpleRoom};
+};
+
+TEST_F(Encrypted, CheckpointsHaveNoDriverInClearAndTellANewOwnerAsMuch) {
+  run_until(175);
+  const snapshot::pb::Checkpoint checkpoint = region.seal().checkpoint();
+  std::vector<store::BlobHash> hashes{checkpoint.state().begin(), checkpoint.state().end()};
+  ASSERT_FALSE(hashes.empty());
+  hashes.insert(hashes.end(), {checkpoint.steps(), checkpoint.private_evidence()});
+  for (const store::BlobHash hash : hashes) {
+    EXPECT_TRUE(region.blobs.at(hash).starts_with(snapshot::kEncryptedMagic));
+    EXPECT_FALSE(decrypt_blob(region.blobs.at(hash), std::string(kCheckpointKeyBytes, 'x')));
+  }
+  region.change_owner();
+  run_until(190);
+  EXPECT_EQ(region.speeds(), clear.speeds());
+}
+
+TEST_F(Encrypted, AnOwnerThatLacksTheKeyKeepsTheCheckpointsJams) {
+  run_until(150);
+  const size_t jammed = region.jammed();
+  ASSERT_GT(jammed, 10);
+  region.request.clear_checkpoint_keys();
+  region.change_owner();
+  region.run_until(180);
+  EXPECT_GE(region.jammed(), jammed);
+}
+
+TEST(Succession, ACheckpointHasNoCarThatHasBeenSilentForTwoHoursButKeepsItsJam) {
+  Region region{kAmpleRoom};
+  const auto cars_on_disk = [&] {
+    pb::Evidence evidence;
+    const std::string& blob = region.blobs.at(region.seal().checkpoint().private_evidence());
+    EXPECT_TRUE(evidence.ParseFromString(value_or_fail(unpack_private_evidence(blob))));
+    return evidence.spells().ByteSizeLong() + evidence.delayed().ByteSizeLong();
+  };
+  region.run_until(200);
+  region.hear_nothing_for(3600);
+  const size_t jammed = region.jammed();
+  ASSERT_GT(jammed, 10);
+  ASSERT_GT(cars_on_disk(), 0);
+  region.hear_nothing_for(3700);
+  EXPECT_EQ(cars_on_disk(), 0);
+  EXPECT_TRUE(region.seal().checkpoint().state().empty());
+  region.change_owner_after_outage(7300);
+  region.hear_nothing_for(300);
+  EXPECT_GE(region.jammed(), jammed);
 }
 
 // Two jams that the last seal has, and its checkpoint lacks.

@@ -7,6 +7,7 @@
 
 #include "net/base64.h"
 #include "net/echo_server.h"
+#include "query/stretched_key.h"
 #include "store/wire.h"
 
 namespace kestrel::node {
@@ -73,23 +74,27 @@ TEST(MemberGuard, AStrangerGetsNoSecretAndCannotPassTheQuestionOn) {
 }
 
 // What a node of 0.10.0 sends, and what a guess of the secret could be tested against at little cost.
-std::string signed_by_the_secret(std::string_view purpose, std::string_view nonce, std::string_view url) {
-  constexpr std::string_view kSecret = "secret";
+std::string signed_by_the_secret(std::string_view purpose, std::string_view nonce, std::string_view url,
+                                 std::string_view key = "secret") {
   const std::string message = fmt::format("{} {} {}", purpose, net::to_base64(nonce), url);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> signature{};
-  HMAC(EVP_sha256(), kSecret.data(), kSecret.size(), reinterpret_cast<const unsigned char*>(message.data()),
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(message.data()),
        message.size(), signature.data(), nullptr);
   return {signature.begin(), signature.end()};
 }
 
-TEST(MemberGuard, AStrangerGetsNoSignatureByTheSecretItself) {
+TEST(MemberGuard, AStrangerGetsNoSignatureToTestGuessesAgainst) {
+  std::string stretched(SHA256_DIGEST_LENGTH, '\0');
+  query::stretch_secret("secret", "kestrel new node",
+                        {reinterpret_cast<unsigned char*>(stretched.data()), stretched.size()});
   const Guarded node{"secret"};
   std::atomic<int> asked = 0;
   net::EchoServer stranger;
   stranger.router.handle("POST", "/*", net::Access::kOpen, [&](const net::ExchangePtr& exchange) {
     const std::string_view body = exchange->request().body;
     ++asked;
-    EXPECT_NE(body.substr(16), signed_by_the_secret("ask", body.substr(0, 16), stranger.server.url()));
+    for (const std::string& key : {std::string{"secret"}, stretched})
+      EXPECT_NE(body.substr(16), signed_by_the_secret("ask", body.substr(0, 16), stranger.server.url(), key));
     exchange->respond({});
   });
   EXPECT_FALSE(node.name(stranger.start()));

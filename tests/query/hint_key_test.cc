@@ -22,10 +22,21 @@ uint64_t seal_by_guess(std::string_view secret, std::string_view text) {
   return std::bit_cast<uint64_t>(seal);
 }
 
-TEST(HintKey, AGuessOfTheSecretCostsAsMuchAsOneOfAPassword) {
+TEST(HintKey, FromLevelFourASealOwesNothingToTheSecret) {
+  const auto seal_under = [](std::string_view key, std::string_view secret) {
+    adopt_hint_key(key);
+    derive_hint_key(secret);
+    return seal_for(map::kSnapRule)("a hint");
+  };
+  const uint64_t seal = seal_under("a key of sixteen", "sixteen letters!");
+  EXPECT_EQ(seal_under("a key of sixteen", "sixteen letters?"), seal);
+  EXPECT_NE(seal_under("a new key, of 16", "sixteen letters!"), seal);
+}
+
+TEST(HintKey, InAnUpgradeAGuessOfTheSecretCostsAsMuchAsOneOfAPassword) {
   for (const std::string_view secret : {"sixteen letters!", "sixteen letters?"}) {
     derive_hint_key(secret);
-    EXPECT_EQ(hash_with_hint_key("a hint"), seal_by_guess(secret, "a hint"));
+    EXPECT_EQ(seal_for(map::kSixthSnapRule)("a hint"), seal_by_guess(secret, "a hint"));
   }
 }
 

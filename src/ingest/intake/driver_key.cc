@@ -25,14 +25,6 @@ Digest digest_of(std::string_view text) {
 
 Digest wrapping_key(std::string_view secret) { return digest_of(fmt::format("drivers' key under {}", secret)); }
 
-// The nonce follows from what is wrapped, so every leader writes the same bytes.
-std::string wrap(const DriverKey& key, std::string_view secret) {
-  const Digest nonce = digest_of(fmt::format("nonce for {} under {}", std::string{key.begin(), key.end()}, secret));
-  std::array<unsigned char, kBoxBytes> box{};
-  crypto_secretbox_easy(box.data(), key.data(), key.size(), nonce.data(), wrapping_key(secret).data());
-  return std::string{nonce.begin(), nonce.begin() + kNonceBytes}.append(box.begin(), box.end());
-}
-
 std::optional<DriverKey> unwrap(std::string_view wrapped, std::string_view secret) {
   const auto* nonce = reinterpret_cast<const unsigned char*>(wrapped.data());
   DriverKey key{};
@@ -48,6 +40,14 @@ std::optional<DriverKey> unwrap(std::string_view wrapped, const Secrets& secrets
 }
 
 }  // namespace
+
+// The nonce follows from what is wrapped, so every leader writes the same bytes.
+std::string wrap(const DriverKey& key, std::string_view secret) {
+  const Digest nonce = digest_of(fmt::format("nonce for {} under {}", std::string{key.begin(), key.end()}, secret));
+  std::array<unsigned char, kBoxBytes> box{};
+  crypto_secretbox_easy(box.data(), key.data(), key.size(), nonce.data(), wrapping_key(secret).data());
+  return std::string{nonce.begin(), nonce.begin() + kNonceBytes}.append(box.begin(), box.end());
+}
 
 DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster) {
   if (const std::optional<DriverKey> kept = unwrap(manifest.driver_key(), secrets)) return *kept;

@@ -18,9 +18,13 @@ struct Secrets {
 
 // The key in the manifest. If there is none that a secret unwraps, it follows from the older secret and the cluster's
 // id. So all nodes agree on it before the first snapshot, also with releases up to 0.8.0, which store none.
+// KeyKeeper replaces such a key with a random one where it can.
 DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
 
-// Puts that key into the manifest, wrapped with the present secret.
+// As a manifest has it.
+std::string wrap(const DriverKey& key, std::string_view secret);
+
+// Wraps the manifest's key anew, with the present secret.
 // Returns whether the key is another than before.
 bool wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
 

@@ -1,12 +1,14 @@
 #include "ingest/owner/checkpoint_format.h"
 
 #include "base/hash.h"
+#include "ingest/secret_box.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/spreading/private_blobs.h"
 
 namespace kestrel::ingest {
 namespace {
 
+using snapshot::kEncryptedMagic;
 using snapshot::kPrivateEvidenceMagic;
 using snapshot::kStateMagic;
 using snapshot::kStepsMagic;
@@ -39,6 +41,20 @@ Result<std::string> unpack_evidence(std::string_view blob) {
 std::string pack_private_evidence(std::string_view part) { return pack(kPrivateEvidenceMagic, part); }
 
 Result<std::string> unpack_private_evidence(std::string_view blob) { return unpack(kPrivateEvidenceMagic, blob); }
+
+std::string encrypt_blob(std::string blob, std::string_view keys) {
+  if (keys.empty()) return blob;
+  return to_box(blob, keys.substr(0, kCheckpointKeyBytes)).insert(0, kEncryptedMagic);
+}
+
+Result<std::string> decrypt_blob(std::string_view blob, std::string_view keys) {
+  if (!blob.starts_with(kEncryptedMagic)) return std::string{blob};
+  for (size_t at = 0; at < keys.size(); at += kCheckpointKeyBytes) {
+    if (auto bytes = from_box(blob.substr(kEncryptedMagic.size()), keys.substr(at, kCheckpointKeyBytes)))
+      return *std::move(bytes);
+  }
+  return error(Code::kPermissionDenied, "the checkpoint's key was lost with the secret");
+}
 
 std::string encode_part(const Serializer& saved, size_t part) {
   return snapshot::pack_bytes(kStateMagic, saved.part(part));

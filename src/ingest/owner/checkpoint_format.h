@@ -25,6 +25,11 @@ Result<std::string> unpack_evidence(std::string_view blob);
 std::string pack_private_evidence(std::string_view part);
 Result<std::string> unpack_private_evidence(std::string_view blob);
 
+constexpr size_t kCheckpointKeyBytes = 32;
+// These take the `checkpoint_keys` of a SealRequest. With none a blob stays in clear, and decrypting takes such a one.
+std::string encrypt_blob(std::string blob, std::string_view keys);
+Result<std::string> decrypt_blob(std::string_view blob, std::string_view keys);
+
 std::string encode_part(const Serializer& saved, size_t part);
 std::vector<std::string> encode_state(const Serializer& saved);
 Result<Serializer> decode_state(std::span<const std::string_view> blobs);

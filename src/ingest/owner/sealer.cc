@@ -12,6 +12,7 @@
 #include "snapshot/format.h"
 #include "snapshot/weights/layers.h"
 #include "traffic/borrowed_speeds.h"
+#include "traffic/long_silent.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -85,6 +86,7 @@ void Sealer::set_speed_files(std::vector<OverrideSpeeds> files) {
 
 Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
   const std::lock_guard lock{mutex_};
+  checkpoint_keys_ = request.checkpoint_keys();
   std::vector<store::BlobHash> stored = snapshot::blobs_for_answers(request.previous());
   std::ranges::copy(snapshot::blobs_for_owners(request.previous()), std::back_inserter(stored));
   const bool is_at_hand = std::ranges::all_of(snapshot::speed_blobs(checked_), [&](store::BlobHash blob) {
@@ -163,6 +165,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   // It takes about as long as the border.
   std::future<void> checking;
   if (last_.is_checkpoint) {
+    if (traffic::forget_long_silent(draft.estimate)) last_.state = nullptr;
     checking = std::async(std::launch::async, [&, seal, blobs] {
       make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs);
     });
@@ -210,14 +213,19 @@ void Sealer::make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::
   checked_blobs_ = speeds;
   checked_.set_evidence(add_blob(pack_evidence(evidence.public_part), checked_blobs_));
   snapshot::pb::Checkpoint& checkpoint = *checked_.mutable_checkpoint() = snapshot::checkpoint_of(seal);
-  checkpoint.set_private_evidence(add_blob(pack_private_evidence(evidence.private_part), checked_blobs_));
+  checkpoint.set_private_evidence(add_private_blob(pack_private_evidence(evidence.private_part), checked_blobs_));
   checkpoint.set_state_bytes(last_.state_bytes);
   if (const auto state = std::exchange(last_.state, nullptr)) {
     checkpoint.set_release(own_release());
-    for (std::string& blob : encode_state(*state)) checkpoint.add_state(add_blob(std::move(blob), checked_blobs_));
+    for (std::string& blob : encode_state(*state))
+      checkpoint.add_state(add_private_blob(std::move(blob), checked_blobs_));
   }
   // It names its own speeds, so it serves a reseal as it is.
   last_.is_checkpoint = false;
+}
+
+store::BlobHash Sealer::add_private_blob(std::string blob, Blobs& blobs) const {
+  return add_blob(encrypt_blob(std::move(blob), checkpoint_keys_), blobs);
 }
 
 void Sealer::name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const {
@@ -226,7 +234,7 @@ void Sealer::name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const {
   *seal.mutable_replay_from() = checked_.replay_from();
   if (last_.is_checkpoint) return;
   *seal.mutable_checkpoint() = snapshot::checkpoint_of(checked_);
-  if (last_.steps) seal.mutable_checkpoint()->set_steps(add_blob(encode_steps(*last_.steps), blobs));
+  if (last_.steps) seal.mutable_checkpoint()->set_steps(add_private_blob(encode_steps(*last_.steps), blobs));
 }
 
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {

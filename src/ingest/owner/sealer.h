@@ -44,7 +44,7 @@ class Sealer {
   void set_speed_files(std::vector<OverrideSpeeds> files);
   // The next seal holds back no change, as a command waits for the import that it has. Any thread may call it.
   void note_import() { has_import_ = true; }
-  // For the draft that is to meet this request.
+  // For the draft that is to meet this request. The seals that follow use its keys.
   Keeping keeping_for(const snapshot::pb::SealRequest& request);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   // The last draft again, under other overrides. Call it only after a seal().
@@ -59,6 +59,7 @@ class Sealer {
   void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
                    Blobs& blobs);
   void make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds);
+  store::BlobHash add_private_blob(std::string blob, Blobs& blobs) const;
   void name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const;
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
@@ -78,6 +79,8 @@ class Sealer {
   traffic::SteadySpeeds steady_;
   std::vector<OverrideSpeeds> vendors_;
   std::vector<OverrideSpeeds> speed_files_;
+  // As in the last SealRequest.
+  std::string checkpoint_keys_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::optional<overlay::BorderKeeper> border_;

@@ -32,6 +32,17 @@ Result<std::vector<std::string_view>> find(const Succession& start, const auto& 
   return blobs;
 }
 
+Result<std::string> find_private(const Succession& start, store::BlobHash hash) {
+  return find(start, std::array{hash}).and_then([&](const auto& one) {
+    return decrypt_blob(one[0], start.request.checkpoint_keys());
+  });
+}
+
+bool lacks_key(const Succession& start, const Source& source) {
+  const Result<std::string> found = find_private(start, source.private_evidence());
+  return !found && found.error().code == Code::kPermissionDenied;
+}
+
 Result<snapshot::SealedSpeeds> speeds_of(const Succession& start, RegionId region, const auto& seal) {
   const auto blobs = find(start, snapshot::speed_blobs(seal));
   if (!blobs) return error_of(blobs);
@@ -49,10 +60,8 @@ Result<traffic::Estimate> estimate_of(const Succession& start, const Source& sou
   Result<std::string> evidence =
       find(start, std::array{source.evidence()}).and_then([](const auto& one) { return unpack_evidence(one[0]); });
   if (!evidence) return error_of(evidence);
-  if (source.private_evidence() != 0) {
-    const Result<std::string> rest = find(start, std::array{source.private_evidence()}).and_then([](const auto& one) {
-      return unpack_private_evidence(one[0]);
-    });
+  if (source.private_evidence() != 0 && !lacks_key(start, source)) {
+    const Result<std::string> rest = find_private(start, source.private_evidence()).and_then(unpack_private_evidence);
     if (!rest) return error_of(rest);
     *evidence += *rest;
   }
@@ -130,10 +139,15 @@ Result<traffic::Estimate> estimate_of(const Succession& start) {
 
 Result<> load_state(const Succession& start, Tracker& tracker) {
   const snapshot::pb::Checkpoint& checkpoint = start.request.previous().checkpoint();
-  const Result<pb::Steps> steps =
-      find(start, std::array{checkpoint.steps()}).and_then([](const auto& one) { return decode_steps(one[0]); });
+  const Result<pb::Steps> steps = find_private(start, checkpoint.steps()).and_then(decode_steps);
   if (!steps) return error_of(steps);
-  return find(start, checkpoint.state()).and_then(decode_state).and_then([&](Serializer state) {
+  std::vector<std::string> parts;
+  for (const store::BlobHash hash : checkpoint.state()) {
+    Result<std::string> part = find_private(start, hash);
+    if (!part) return error_of(part);
+    parts.push_back(std::move(*part));
+  }
+  return decode_state(std::vector<std::string_view>{parts.begin(), parts.end()}).and_then([&](Serializer state) {
     return tracker.load(std::move(state), *steps);
   });
 }
@@ -162,7 +176,9 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
   // New probes rebuild the speeds within a minute or two, which beats never sealing again.
   if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
-  if (start.gap) tracker->hold_jams(request.previous());
+  const bool lacks_drivers = !snapshot::is_blank(request.previous()) && lacks_key(start, sources_for(request).front());
+  if (lacks_drivers) spdlog::warn("region {} keeps its jams but not their cars, as its key is lost", region);
+  if (start.gap || lacks_drivers) tracker->hold_jams(request.previous());
   return tracker;
 }
 

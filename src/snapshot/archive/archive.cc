@@ -204,7 +204,8 @@ Result<store::Bytes> read_blob(const fs::path& day, store::BlobHash hash) {
 
 // Without what is secret, or large and of no use to a metric.
 pb::Manifest for_metrics(pb::Manifest manifest) {
-  manifest.clear_driver_key();
+  drop_wrapped_keys(manifest);
+  manifest.clear_hint_key();
   manifest.clear_electorate();
   for (pb::Seal& seal : *manifest.mutable_seals()) {
     seal.clear_places();

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides/overrides.h"
 
@@ -138,6 +139,7 @@ bool says_the_same(pb::Manifest one, pb::Manifest other) {
   for (pb::Manifest* manifest : {&one, &other}) {
     manifest->clear_id();
     manifest->clear_rest_ms();
+    drop_wrapped_keys(*manifest);
     manifest->clear_forecasts();
     manifest->mutable_provenance()->clear_drawn_unix_ms();
     manifest->mutable_timeline()->clear_noted_stamp_ms();

@@ -34,6 +34,13 @@ void replace(pb::Seal& seal, pb::Seal next) {
 
 }  // namespace
 
+void settle_keys(pb::Manifest& manifest) {
+  const std::string& drawn = manifest.round_keys().driver_key();
+  if (!drawn.empty() && std::ranges::none_of(manifest.seals(), &pb::Seal::fixes_stamp_ms))
+    manifest.set_driver_key(drawn);
+  manifest.clear_round_keys();
+}
+
 std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
                                                   MapBridge& bridge) const {
   uint64_t state_bytes = 0;
@@ -59,6 +66,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
                            std::min(kMostStateBytes, state_bytes - previous.checkpoint().state_bytes()));
     if (manifest.has_timeline()) *request.mutable_timeline() = manifest.timeline();
     request.set_renamed_stamp_ms(manifest.renamed_stamp_ms());
+    request.set_checkpoint_keys(manifest.round_keys().checkpoint_keys());
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold) + manifest.rest_ms());
     *request.mutable_selection() = bridge.selection(manifest, region);
@@ -92,6 +100,7 @@ Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orde
       return error(Code::kUnavailable, "waiting for the regions' seals");
     }
   }
+  settle_keys(manifest);
   note_looming(basis.committed().overrides(), orders.seals_to_come(), manifest);
   return Snapshot{std::move(manifest), std::move(freshness)};
 }

@@ -10,6 +10,9 @@
 
 namespace kestrel::snapshot {
 
+// Ends the use of the `round_keys`, once the manifest has its seals.
+void settle_keys(pb::Manifest& manifest);
+
 // One attempt at a snapshot: what it asks of the owners, and what it makes of their seals. It does no I/O.
 struct Round {
   // One for each region of the manifest's map. During a switch, `other_map` is the other one that is being sealed.

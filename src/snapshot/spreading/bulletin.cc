@@ -118,6 +118,7 @@ void Bulletin::lend_ages(Snapshot& undated) const {
 
 void Bulletin::post(Snapshot snapshot) {
   if (snapshot.id() <= newest_id()) return;
+  drop_wrapped_keys(snapshot.manifest);
   if (!recent_.empty()) inherit_ages(*recent_.back(), snapshot);
   snapshot.index_places();
   note_missed_closures(snapshot, recent_);
