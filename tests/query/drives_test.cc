@@ -468,6 +468,8 @@ constexpr std::array kHardDrives{
     // The route turns round at the stop that is dropped.
     HardDrive{"porto", Scene::kEarlyStops, 100008, false, "too long"},
     HardDrive{"porto", Scene::kEarlyStops, 100254, false, "closed"},
+    // Placing puts the driver back at the route's start for its first 300 m.
+    HardDrive{"malta", Scene::kEarlyStops, 900392, true, "too long"},
     // Only the heading at a walking pace tells the way back from the way out.
     HardDrive{"malta", Scene::kClean, 503317, false, "too long"},
     HardDrive{"porto", Scene::kClean, 502697, false, "too long"},

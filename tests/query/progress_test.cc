@@ -325,7 +325,11 @@ TEST(Progress, ALegThatIsLeftOutTakesNoDriverToItsEnd) {
 // Roads are closed after the route was planned, and the caller drops any number of its stops.
 TEST(Progress, AClosedRoadAheadShowsWhetherItsStopIsKeptOrDropped) {
   int shown = 0, after_stop = 0;
-  for (uint64_t seed = 1; seed <= ruled_towns(40) && !HasFailure(); ++seed) {
+  // In these, a leg follows an empty one on a closed road, or starts at the end of one.
+  std::set<uint64_t> seeds{60, 240, 403};
+  for (uint64_t seed = 1; seed <= ruled_towns(40); ++seed) seeds.insert(seed);
+  for (const uint64_t seed : seeds) {
+    if (HasFailure()) return;
     RuledTown town{seed};
     const map::Map& map = town.map;
     const auto is_closed = [&](SegmentId id) { return Random{seed, map.segment(id).road.value}.chance(0.04); };

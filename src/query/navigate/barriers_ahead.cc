@@ -15,6 +15,15 @@ bool is_sent_on_from(const overlay::Costs& costs, const map::SnapRule& rule, map
   return std::ranges::count(start.positions(), at) > 0;
 }
 
+// Whether a leg sets off along a closed road with no lawful turn into it. A leg may start at the very end of a closed
+// segment, or follow an empty leg there, and the turns on from that are meant only for cars inside the closure.
+bool sets_off_into_closure(const map::Map& map, const map::MapBarriers& barriers, const map::Path& leg) {
+  size_t at = 0;
+  while (at + 1 < leg.segments.size() && leg.length_cm(map, at) == 0) ++at;
+  return leg.length_cm(map, at) > 0 && map::is_closed(map, barriers, map.original_of(leg.segments[at])) &&
+         (at == 0 || !barriers.is_approach(map, {leg.segments[at], leg.segments[at - 1]}));
+}
+
 }  // namespace
 
 std::optional<size_t> BarriersAhead::start_of_way_out() const {
@@ -107,9 +116,14 @@ bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const
            leg.start_offset == progress_.remainder.start_offset;
   };
   bool has_moved = false;
+  // Whether the last leg that has any length ends on an open road.
+  bool is_outside = false;
   for (size_t stop = rule_.version >= 7 ? 0 : progress_.dropped_stops; stop < later.size(); ++stop) {
     const map::Path& before = stop == 0 ? progress_.remainder : later[stop - 1];
     has_moved = has_moved || before.segments.size() > 1 || !is_at_driver(later[stop]);
+    if (rule_.version >= 7 && costs_.barriers.any() && before.length_cm(map_) > 0)
+      is_outside = !map::is_closed(map_, costs_.barriers, map_.original_of(before.segments.back()));
+    if (is_outside && sets_off_into_closure(map_, costs_.barriers, later[stop])) return false;
     if (!allows_leaving(map_, costs_.barriers, rule_, {before.segments.back(), before.end_offset}, later[stop]) &&
         (has_moved || rule_.version < 7 || !is_led_here()))
       return false;

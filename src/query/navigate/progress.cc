@@ -216,6 +216,17 @@ class Follower {
            remembered_->token.legs(0).tail().segments() == course_.segments.size();
   }
 
+  // Placing may put a driver in a tunnel or on a bridge back at the route's start, fix after fix. That start no longer
+  // counts once the fixes have left the origin and have followed the route about as well.
+  bool has_set_off(const RouteFilter::State& state) const {
+    constexpr double kRivalCost = 2;
+    const auto is_under_way = [](const Hypothesis& one) {
+      return one.spot.along_m >= kUnderWayM && one.held_s == 0 && one.cost < kRivalCost;
+    };
+    return has_level_4() && std::ranges::any_of(state.on_route, is_under_way) &&
+           distance_m(coordinate_of(remembered_->token.origin()), state.last_fix->place) >= kUnderWayM;
+  }
+
   // Whether the route leads from the end of its first segment straight on to the driver, who is put back there.
   bool has_gone_on(const RouteLine& line, map::Position start, const map::Snap& placed) const {
     if (start.offset != map::Position::kEnd) return false;
@@ -313,7 +324,7 @@ class Follower {
     for (const Hypothesis& one : state.on_route) add(one, false);
     if (state.off_route) add(*state.off_route, true);
     const Hypothesis* const driver = filter.driver();
-    if (has_origin() && (driver == nullptr || driver->spot.along_m < kUnderWayM)) {
+    if (has_origin() && (driver == nullptr || driver->spot.along_m < kUnderWayM) && !has_set_off(state)) {
       *token.mutable_origin() = remembered_->token.origin();
     } else if (!progress_.is_remembered && has_news && driver != nullptr && driver->spot.index == 0) {
       *token.mutable_origin() = token.fix();
