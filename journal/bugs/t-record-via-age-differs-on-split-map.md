@@ -8,4 +8,6 @@ Status: fixed. Found by a tester (a model).
 
 **Fix.** `PairTimes::take` blanks those rows before it looks for places, whoever has searched them.
 
-**Test.** `PlacesInReach.ARowThatIsOfNoUsePassesNoPlace`.
+**A second cause.** The case still failed after that, in 3 of 2,561 calls. A node that holds the drop-off's region finds only the best way to pass it, while any other searches all of them, and counted the places of each. Now only the ways that are driven count.
+
+**Tests.** `PlacesInReach.ARowThatIsOfNoUsePassesNoPlace` and `AViaPassesOnlyThoseOfTheWayThatIsDriven`.

@@ -68,6 +68,30 @@ TEST(PlacesInReach, ARowThatIsOfNoUsePassesNoPlace) {
   }
 }
 
+// With its target named twice, a call searches every way to pass the drop-off, as a node without its region does. The
+// way that is not driven leads round by the dead place.
+TEST(PlacesInReach, AViaPassesOnlyThoseOfTheWayThatIsDriven) {
+  const test::Town town{"A-B-C-----------D", {.column_m = 2500}};
+  const Closures open{town.map(), {}};
+  snapshot::pb::Manifest manifest;
+  for (const char name : {'D', 'A', 'B'})
+    snapshot::set_places(std::array{SquareFeed{Square::at(town.place(name)), 0, false, 6000, 30}},
+                         *manifest.add_seals());
+  const snapshot::PlaceIndex places{manifest, std::vector<std::optional<Instant>>{kNow - 1h, kNow, kNow}};
+  v1::MatrixRequest request;
+  request.set_with_distances(true);
+  *request.add_sources() = point_on(town.map(), town.position("AB", 0.5), true);
+  *request.mutable_sources(0)->add_via() = point_on(town.map(), town.position("CD", 0.01), false);
+  while (request.targets_size() < 2) {
+    *request.add_targets() = request.sources(0).via(0);
+    MatrixJob job{open.costs(), request, map::kSnapRule, &places};
+    overlay::Search search;
+    ASSERT_TRUE(job.solve_here(open.costs(), search));
+    ASSERT_GT(value_or_fail(job.reply()).durations_ms(0), 0);
+    EXPECT_TRUE(job.places_passed().empty()) << request.targets_size();
+  }
+}
+
 TEST(PlacesInReach, AStraightTripBesideADeadPlaceCannotPassIt) {
   const Square dead = Square::at(Coordinate::from_degrees(10, 1));
   const Plane plane{dead.centre()};

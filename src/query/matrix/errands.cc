@@ -162,8 +162,11 @@ void Errands::append_places(std::vector<Coordinate>& places) const {
 
 void Errands::fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) {
   for (Errand& errand : errands_) {
-    errand.best ? take_best(errand, places, passed) : find_ways(errand, matrix, places, passed);
+    // Before version 7, `chosen` does not have every way that is used, so all that were searched count.
+    const bool counts_all = rule_.version < 7 && !errand.best;
+    errand.best ? take_best(errand) : find_ways(errand, matrix, counts_all ? places : nullptr, passed);
     fold_row(errand, matrix);
+    if (!counts_all && places != nullptr && places->has_stale()) find_places_passed(errand, *places, passed);
   }
   matrix.regions.insert(matrix.regions.end(), regions_.begin(), regions_.end());
   const size_t pairs = static_cast<size_t>(request_.sources_size()) * request_.targets_size();
@@ -173,14 +176,25 @@ void Errands::fold_into(overlay::Matrix& matrix, const snapshot::PlaceIndex* pla
   matrix.regions.erase(std::ranges::unique(matrix.regions).begin(), matrix.regions.end());
 }
 
-void Errands::take_best(Errand& errand, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) const {
+void Errands::take_best(Errand& errand) {
   const auto [stop, time_ms, length_cm] = *errand.best;
   errand.ways[stop] = {Arrival{}.then(time_ms, false), length_cm};
-  if (places == nullptr || !places->has_stale()) return;
-  const double longest_m = measures_ ? static_cast<double>(length_cm) / 100 : longest_m_in(time_ms);
-  const TripTable trip{
-      {&errand.driver.place, 1}, {&errand.stops[stop].snap.place, 1}, [=](size_t) { return longest_m; }};
-  append_oldest_in_reach(*places, trip, passed);
+}
+
+// Only the ways that are driven count, as which others are searched depends on the regions that a node holds.
+void Errands::find_places_passed(const Errand& errand, const snapshot::PlaceIndex& places,
+                                 std::vector<Coordinate>& passed) const {
+  const Way at_driver{Arrival{}};
+  for (size_t stop : errand.chosen) {
+    for (size_t left = errand.points; left > 0; --left, stop = errand.ways[stop].from) {
+      const Way &way = errand.ways[stop], &before = left > 1 ? errand.ways[way.from] : at_driver;
+      const double longest_m = measures_ ? static_cast<double>(way.length_cm - before.length_cm) / 100
+                                         : longest_m_in(way.arrival->time_ms - before.arrival->time_ms);
+      const Coordinate& from = left > 1 ? errand.stops[way.from].snap.place : errand.driver.place;
+      const TripTable trip{{&from, 1}, {&errand.stops[stop].snap.place, 1}, [=](size_t) { return longest_m; }};
+      append_oldest_in_reach(places, trip, passed);
+    }
+  }
 }
 
 void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,

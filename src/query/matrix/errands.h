@@ -87,7 +87,9 @@ class Errands {
   void add_legs(const overlay::Costs& costs, Errand& errand) const;
   // Takes the times of the matrix's own search. One that fails gets its legs.
   void solve_drop_offs(const overlay::Costs& costs, overlay::Search& search, std::span<const uint32_t> times_ms);
-  void take_best(Errand& errand, const snapshot::PlaceIndex* places, std::vector<Coordinate>& passed) const;
+  static void take_best(Errand& errand);
+  void find_places_passed(const Errand& errand, const snapshot::PlaceIndex& places,
+                          std::vector<Coordinate>& passed) const;
   void find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::PlaceIndex* places,
                  std::vector<Coordinate>& passed) const;
   void fold_row(Errand& errand, overlay::Matrix& matrix) const;
