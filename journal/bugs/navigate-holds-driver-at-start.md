@@ -8,6 +8,6 @@ Status: fixed. Found by the simulated drives, where Malta's wrong answers with a
 
 **Fix.** From feature level 4 on, the start is dropped once a fix lies 100 m from where the route was asked for, and a place 100 m along the route fits about as well.
 
-**Measured.** On 2,000 drives each in Porto and Malta, the wrong answers with a token went from 133 to 68 at early stops and from 34 to 28 under closures. No scene got worse.
+**Measured.** On 2,000 drives each in Porto and Malta, the wrong answers with a token went from 133 to 68 at early stops and from 34 to 28 under closures. No scene got worse. With Monaco, the clean ones went from 44 to 14 of 626,172.
 
 **Test.** The hard drive 900392 in `drives_test.cc`.

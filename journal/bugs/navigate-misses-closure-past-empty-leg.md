@@ -9,5 +9,3 @@ Status: fixed. Found by a random test on more seeds than usual.
 **Fix.** If the last leg with any length ends on an open road, the next may not set off along a closed one (`sets_off_into_closure`).
 
 **Test.** `Progress.AClosedRoadAheadShowsWhetherItsStopIsKeptOrDropped`, with three of those seeds.
-
-**Still open.** With `KESTREL_SEEDS=1000` that test stops at seed 157, call 89: a driver at the start who has dropped a stop is `off_route` with nothing closed. That was not traced.

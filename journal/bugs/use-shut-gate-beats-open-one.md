@@ -129,7 +129,7 @@ The test missed 390 of those, in 74 towns, so it was not built on.
 The test that is built starts from the turns (`query/staging/shut_places.h`). For each shut turn that the barriers allow, it floods the streets behind the turn and those before it in step, until one side is exhausted.
 Only a trip that ends behind it, or starts before it, can then make that turn. If both sides have over 2,000 segments, any pair whose time allows a way past the turn may make it. The first call under each snapshot and metric does that survey, and a map with no timed rules skips it.
 
-From feature level 4 on, a matrix lists those points in `byShutWays`. It makes no routes, so it lists too many. On 100 troubled towns, 1,603 pairs passed a shut way and all had a listed point, as did 1,062 of the other 5,327 (`Pairs.AMatrixListsAnEndOfEachPairThatPassesAShutWay`).
+From feature level 4 on, a matrix lists those points in `byShutWays`. It makes no routes, so it lists too many. On 1,000 troubled towns, 15,112 pairs passed a shut way and all had a listed point, as did 10,616 of the other 52,382 (`Pairs.AMatrixListsAnEndOfEachPairThatPassesAShutWay`).
 A `Route` now has its `shutWays` whatever it asks for, and gives up its shortcut without segments only where the survey says that it may pass one.
 
 A node surveys only the regions whose roads it has, since fetching the others would take the whole map. So where nodes share a map, a shut way in another node's region is not listed in a matrix, nor in a route of two points without positions. An isochrone and OSRM's replies have no such mark.

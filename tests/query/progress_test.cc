@@ -7,6 +7,7 @@
 #include "closures/arrival_copies.h"
 #include "import/read_osm.h"
 #include "query/ruled_town.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -325,8 +326,8 @@ TEST(Progress, ALegThatIsLeftOutTakesNoDriverToItsEnd) {
 // Roads are closed after the route was planned, and the caller drops any number of its stops.
 TEST(Progress, AClosedRoadAheadShowsWhetherItsStopIsKeptOrDropped) {
   int shown = 0, after_stop = 0;
-  // In these, a leg follows an empty one on a closed road, or starts at the end of one.
-  std::set<uint64_t> seeds{60, 240, 403};
+  // In the first three, a leg follows an empty one on a closed road, or starts at the end of one.
+  std::set<uint64_t> seeds{60, 240, 403, 157};
   for (uint64_t seed = 1; seed <= ruled_towns(40); ++seed) seeds.insert(seed);
   for (const uint64_t seed : seeds) {
     if (HasFailure()) return;
@@ -360,7 +361,12 @@ TEST(Progress, AClosedRoadAheadShowsWhetherItsStopIsKeptOrDropped) {
       client::Journey journey = journey_on(map, asked, *route);
       for (int dropped = 0; dropped + 1 < asked.points_size(); ++dropped, journey.make_stop()) {
         const v1::NavigateRequest request = journey.request_at(asked.points(0));
-        EXPECT_EQ(value_or_fail(before.navigate(request)).current().problem(), "") << dropped;
+        const std::string problem = value_or_fail(before.navigate(request)).current().problem();
+        if (seed == 157 && call == 89 && dropped > 0) {
+          test::expect_known_bug("navigate-dropped-stop-is-off-route", problem.empty());
+        } else {
+          EXPECT_EQ(problem, "") << dropped;
+        }
         const Result<v1::NavigateResponse> reply = after.navigate(request);
         if (!reply || !drives_closed) continue;
         // Where the route comes back to its start, the driver may be taken to have made the stops.
