@@ -3,7 +3,6 @@
 
 #include "ingest/simulated_cluster.h"
 #include "snapshot/format.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -52,7 +51,12 @@ TEST_F(CrashedOldNode, HoldsTheLevelIfItWentBeforeThat) {
   cluster_.world.run_for(30s);
   upgrade_the_others();
   cluster_.world.run_for(2min);
-  test::expect_known_bug("halt-level-forgets-crashed-old-node", level() == kOld);
+  for (Machine* node : cluster_.ingest) node->cut_power();
+  for (Machine* node : cluster_.ingest) node->start();
+  cluster_.world.run_for(1min);
+  EXPECT_EQ(level(), kOld);
+  cluster_.world.run_for(10min);
+  EXPECT_EQ(level(), kOwnFeatureLevel);
 }
 
 }  // namespace

@@ -74,6 +74,19 @@ TEST(LevelKeeper, WaitsTenMinutesForAnOldNodeThatHasOnlyGoneSilent) {
   EXPECT_EQ(keeper.next(kOld, kStart + 12min), kNew);
 }
 
+TEST(LevelKeeper, WaitsForANodeThatWentSilentBeforeItStarted) {
+  cluster::pb::Layout layout = layout_of({kNew});
+  layout.add_silent()->set_name("crashed");
+  cluster::pb::View wire = view_from(layout).to_wire(0);
+  wire.set_level(kOld);
+  LevelKeeper keeper;
+  keeper.observe(value_or_fail(cluster::ClusterView::from(wire, {})), kStart);
+  for (const Duration later : {Duration{2s}, Duration{9min}}) keeper.observe(view_of({kNew}), kStart + later);
+  EXPECT_EQ(keeper.next(kOld, kStart + 9min), kOld);
+  keeper.observe(view_of({kNew}), kStart + 11min);
+  EXPECT_EQ(keeper.next(kOld, kStart + 12min), kNew);
+}
+
 TEST(LevelKeeper, LeavesAnOldNodeAWayBackAfterALongCut) {
   LevelKeeper keeper;
   FeatureLevel level = kOld;

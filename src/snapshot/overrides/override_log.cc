@@ -140,6 +140,7 @@ bool says_the_same(pb::Manifest one, pb::Manifest other) {
     manifest->clear_id();
     manifest->clear_rest_ms();
     drop_wrapped_keys(*manifest);
+    manifest->clear_silent();
     manifest->clear_forecasts();
     manifest->mutable_provenance()->clear_drawn_unix_ms();
     manifest->mutable_timeline()->clear_noted_stamp_ms();

@@ -5,23 +5,52 @@
 namespace kestrel::snapshot {
 
 void LevelKeeper::observe(const cluster::ClusterView& view, Instant now) {
-  FeatureLevel lowest = view.nodes().empty() ? 0 : kOwnFeatureLevel;
   bool has_query_node = false;
+  for (auto& [name, seen] : nodes_) seen.is_live = false;
   for (const cluster::pb::Node& node : view.nodes()) {
-    lowest = std::min(lowest, node.level());
     has_query_node |= node.role() == cluster::pb::QUERY;
-    if (node.draining() || node.level() >= kOwnFeatureLevel) {
-      awaited_.erase(node.name());
-    } else {
-      awaited_[node.name()] = {node.level(), now};
-    }
+    nodes_[node.name()] = {.level = node.level(), .at = now, .is_live = true, .is_leaving = node.draining()};
   }
-  for (const std::string& name : view.layout().drained()) awaited_.erase(name);
-  std::erase_if(awaited_, [&](const auto& entry) { return now - entry.second.at > kSilentNodeAwaited; });
-  for (const auto& [name, seen] : awaited_) lowest = std::min(lowest, seen.level);
+  // A leader of release 0.11.0 tells of silent nodes only here, and not of their levels.
+  for (const cluster::pb::Node& node : view.layout().silent()) {
+    if (view.level() != 0) nodes_.try_emplace(node.name(), Seen{view.level(), now});
+  }
+  for (const std::string& name : view.layout().drained()) {
+    if (const auto known = nodes_.find(name); known != nodes_.end()) known->second.is_leaving = true;
+  }
+  // Until then, a manifest that still names the node must not start the wait again.
+  std::erase_if(nodes_, [&](const auto& entry) { return now - entry.second.at > 2 * kSilentNodeAwaited; });
+  is_view_empty_ = view.nodes().empty();
+  find_lowest(now);
   // A node that has just started has never seen those that are cut off.
-  const bool may_lack_nodes = view.is_from_minority() || !has_query_node;
-  if (std::exchange(lowest_, lowest) != lowest || may_lack_nodes) lowest_since_ = now;
+  if (view.is_from_minority() || !has_query_node) lowest_since_ = now;
+}
+
+void LevelKeeper::recall(const pb::Manifest& manifest, Instant now) {
+  for (const pb::Manifest::SilentNode& node : manifest.silent()) {
+    Seen& seen = nodes_.try_emplace(node.name(), Seen{node.level(), now}).first->second;
+    seen.level = std::max(seen.level, node.level());
+    seen.is_leaving |= std::ranges::count(manifest.drained(), node.name()) > 0;
+  }
+  find_lowest(now);
+}
+
+void LevelKeeper::write(pb::Manifest& manifest, Instant now) const {
+  manifest.clear_silent();
+  for (const auto& [name, seen] : nodes_) {
+    if (seen.is_live || !seen.is_awaited(now)) continue;
+    pb::Manifest::SilentNode& node = *manifest.add_silent();
+    node.set_name(name);
+    node.set_level(seen.level);
+  }
+}
+
+void LevelKeeper::find_lowest(Instant now) {
+  FeatureLevel lowest = is_view_empty_ ? 0 : kOwnFeatureLevel;
+  for (const auto& [name, seen] : nodes_) {
+    if (seen.is_live || seen.is_awaited(now)) lowest = std::min(lowest, seen.level);
+  }
+  if (std::exchange(lowest_, lowest) != lowest) lowest_since_ = now;
 }
 
 FeatureLevel LevelKeeper::next(std::optional<FeatureLevel> last, Instant now) const {

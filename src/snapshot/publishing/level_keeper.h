@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "cluster/view.h"
+#include "snapshot/snapshot.pb.h"
 
 namespace kestrel::snapshot {
 
@@ -23,17 +24,28 @@ class LevelKeeper {
 
   // Call it often, also while another node leads.
   void observe(const cluster::ClusterView& view, Instant now);
+  // An upgrade restarts every ingest node, so the manifests carry the silent nodes from one leader to the next.
+  void recall(const pb::Manifest& manifest, Instant now);
+  void write(pb::Manifest& manifest, Instant now) const;
   // `last` is empty for a cluster's first snapshot, which waits for nobody.
   FeatureLevel next(std::optional<FeatureLevel> last, Instant now) const;
 
  private:
   struct Seen {
+    bool is_awaited(Instant now) const { return !is_leaving && now - at <= kSilentNodeAwaited; }
+
     FeatureLevel level = 0;
     Instant at;
+    bool is_live = false;
+    // It was stopped or drained.
+    bool is_leaving = false;
   };
 
+  void find_lowest(Instant now);
+
   // The key is the node's name.
-  std::map<std::string, Seen> awaited_;
+  std::map<std::string, Seen> nodes_;
+  bool is_view_empty_ = true;
   FeatureLevel lowest_ = 0;
   Instant lowest_since_;
 };

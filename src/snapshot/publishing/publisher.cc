@@ -227,6 +227,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   const int64_t unix_ms = calendar_.check_agreed() ? calendar_.unix_ms() : now->earliest_ms;
   const SnapshotId id = draw_id(*basis, *accepted, named.foreign, unix_ms, *own_place);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
+  levels_.recall(round.basis.committed(), scope_.now());
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   if (kind == Kind::kRegular) pace_.begin_round(manifest, scope_.now());
   note_provenance(accepted->era, unix_ms, manifest);
@@ -263,6 +264,7 @@ pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandat
   manifest.set_version(manifest_version(levels_.next(last_level, scope_.now())));
   manifest.set_term(mandate.term);
   enter_drains(manifest, mandate);
+  levels_.write(manifest, scope_.now());
   return manifest;
 }
 
