@@ -14,4 +14,4 @@ A driver's first fix cannot be judged so. If it was early, and the next is on ti
 
 **Cost.** Each fix takes one more comparison, and no memory is added. A phone whose clock is really put forward into the future loses its first 7 s of fixes, or one upload.
 
-**What stays.** A wrong stamp is still believed [if the feed is so late](early-stamps-jam-free-road-in-late-feed.md) that the fix does not come 15 s early. By reading, so it is if it is a driver's first at a new owner that had only a summary.
+**What stays.** [If the feed is so late](early-stamps-jam-free-road-in-late-feed.md) that the fix does not come 15 s early, its place has to tell. By reading, a wrong stamp is believed if it is a driver's first at a new owner that had only a summary.

@@ -217,22 +217,38 @@ TEST(FixOrder, AFewEarlyStampsJamNoFreeRoad) {
 }
 
 // The feed is so late that the wrong stamps do not lie far in the future when they come.
-TEST(FixOrder, NorDoTheyInALateFeed) {
-  const auto delay_s = [](int64_t ahead_ms) {
-    Street street{kMain};
-    street.drive_every(12, street.free_flow(), 0, 300, {.every_s = 4});
-    const Feed feed = [=](Street& to, std::vector<Fix> fixes) {
-      for (size_t at = 0; at < fixes.size(); ++at) {
-        const double at_s = second_of(fixes[at]) + 45;
-        if (at % 10 == 4) fixes[at].unix_ms += ahead_ms;
-        to.upload(fixes[at], at_s);
-      }
-    };
-    feed_cars(feed, street);
-    return street.delays(150, 345).most_s;
+double delay_with_early_stamps_in_a_late_feed_s(uint64_t seed, std::span<const size_t> turns) {
+  Random random{seed};
+  const int64_t ahead_ms = std::array{30'000, 40'000, 50'000, 60'000}[random.below(4)];
+  const int late_s = std::array{25, 45, 70, 200}[random.below(4)];
+  const double batch_s = std::array{1, 1, 10}[random.below(3)];
+  const Car phone{.every_s = std::array{2.0, 4.0, 4.0, 10.0}[random.below(4)], .has_sensors = random.chance(0.7)};
+  Street street{kMain};
+  street.drive_every(12, street.free_flow(), 0, 300, phone);
+  const Feed feed = [&](Street& to, std::vector<Fix> fixes) {
+    const size_t turn = turns[random.below(turns.size())];
+    for (size_t at = 0; at < fixes.size(); ++at) {
+      const double at_s = std::ceil((second_of(fixes[at]) + late_s) / batch_s) * batch_s;
+      if (at % 10 == turn) fixes[at].unix_ms += ahead_ms;
+      to.upload(fixes[at], at_s);
+    }
   };
-  EXPECT_LT(delay_s(0), 20);
-  test::expect_known_bug("early-stamps-jam-free-road-in-late-feed", delay_s(50'000) < 20);
+  feed_cars(feed, street);
+  return street.delays(100 + late_s, 300 + late_s).most_s;
+}
+
+TEST(FixOrder, NorDoTheyInALateFeed) {
+  constexpr std::array<size_t, 9> kTurns{0, 2, 3, 4, 5, 6, 7, 8, 9};
+  for (uint64_t seed = 0; seed < seed_count(60); ++seed)
+    EXPECT_LT(delay_with_early_stamps_in_a_late_feed_s(seed, kTurns), 20) << "seed " << seed;
+}
+
+// One fix gives no pace from which the next could stand out.
+TEST(FixOrder, NorDoesAnEarlyStampOnADriversSecondFix) {
+  double most_s = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed)
+    most_s = std::max(most_s, delay_with_early_stamps_in_a_late_feed_s(seed, std::array<size_t, 1>{1}));
+  test::expect_known_bug("early-stamps-jam-free-road-in-late-feed", most_s < 20);
 }
 
 TEST(FixOrder, AQueueCostsAsMuchThoughItsFixesOvertakeEachOther) {

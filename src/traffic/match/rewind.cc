@@ -10,8 +10,23 @@ namespace {
 
 // Fixes that are closer together are not all followed again, which bounds the work for each second of driving.
 constexpr int64_t kLeastLegMs = 3500;
+constexpr double kCloseM = 150;
 
 int64_t time_of(const Track& track) { return track.times.seen_unix_ms; }
+
+// Whether a car that came by those places, in order, has been at another place and has driven on from there.
+bool has_left(std::span<const Coordinate> way, Coordinate place) {
+  constexpr double kErrorM = 12;
+  const auto is_between = [](Coordinate from, Coordinate middle, Coordinate to) {
+    return distance_m(from, to) > 2 * kErrorM &&
+           distance_m(from, middle) + distance_m(middle, to) < distance_m(from, to) + kErrorM;
+  };
+  if (way.size() < 2 || distance_m(way.back(), place) < kErrorM) return false;
+  const auto leads_past = [=](Coordinate from, Coordinate to) { return is_between(from, place, to); };
+  // A driver's first fix lies before the way.
+  return std::ranges::adjacent_find(way, leads_past) != way.end() ||
+         (way.size() == 2 && is_between(place, way[0], way[1]));
+}
 
 }  // namespace
 
@@ -63,8 +78,16 @@ bool Rewind::add_late(const Fix& fix) {
   std::vector<FixLog::Entry> all = fixes_.entries(fix.driver);
   const auto time_in = [](const FixLog::Entry& kept) { return kept.fix.unix_ms; };
   const auto next = std::ranges::lower_bound(all, fix.unix_ms - kLeastLegMs, {}, time_in);
-  if (next == all.end() || next->fix.unix_ms < fix.unix_ms + kLeastLegMs) return false;
+  if (next != all.end() && next->fix.unix_ms < fix.unix_ms + kLeastLegMs) return false;
+  const bool is_lone = all.end() - next == 1;
   all.insert(next, {fix, true});
+  // A lone fix whose place the car had already left has overtaken nothing, and was stamped too far ahead.
+  if (is_lone) {
+    std::vector<Coordinate> way;
+    if (!has_start_) way.push_back(saved_.front().trace.motion().place());
+    for (const FixLog::Entry& kept : std::span{all}.first(all.size() - 1)) way.push_back(kept.fix.place);
+    if (has_left(way, all.back().fix.place)) all.pop_back();
+  }
   fixes_.assign(all);
   return true;
 }
@@ -73,6 +96,11 @@ void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp
   std::vector<FixLog::Entry> all = fixes_.entries(track.driver);
   const auto first_late = std::ranges::find_if(all, &FixLog::Entry::is_late);
   if (first_late == all.end()) return;
+  // Two first fixes that are close together may be a slow car's, or one has a wrong stamp. The next will tell.
+  if (has_start_ && all.size() == 2 && all.front().is_late && all.back().fix.unix_ms == time_of(track) &&
+      distance_m(all.front().fix.place, all.back().fix.place) < kCloseM) {
+    return;
+  }
   std::erase_if(saved_, [&](const Track& one) { return time_of(one) >= first_late->fix.unix_ms; });
   const Track before = std::exchange(track, saved_.empty() ? Track{.driver = track.driver} : saved_.back());
   track.has_recalled = true;
@@ -105,6 +133,10 @@ void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp
   // These two tell how the fixes came, and not how the car went.
   track.clock = before.clock;
   if (has_start_) track.times = before.times;
+  if (const int64_t last_unix_ms = all.back().fix.unix_ms; last_unix_ms < time_of(before)) {
+    track.times.seen_unix_ms = last_unix_ms;
+    track.clock = SenderClock{static_cast<float>(to_ms(received.stamp) - last_unix_ms) * 1e-3F};
+  }
 }
 
 Worth Rewind::follow_once(Matcher& matcher, Track& track, FixLog::Entry& entry, Moment received, Stamp now,

@@ -27,7 +27,8 @@ class Rewind {
   // Whether a late fix belongs here, given when the driver's fix before it was taken. A backlog that began earlier does
   // not.
   bool reaches(int64_t unix_ms, int64_t before_unix_ms) const;
-  // Keeps such a fix for `follow_again`, unless it is too near to a known one to add anything.
+  // Keeps such a fix for `follow_again`, unless it is too near to a known one to add anything. Drops a later one
+  // whose time it disproves.
   bool add_late(const Fix& fix);
   // Brings the track up to date with those fixes, if there are any.
   void follow_again(Matcher& matcher, Track& track, Moment received, Stamp now);

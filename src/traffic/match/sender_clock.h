@@ -10,6 +10,10 @@ namespace kestrel::traffic {
 // late too, so the one before must have been no less late than usual.
 class SenderClock {
  public:
+  SenderClock() = default;
+  // Its fixes have kept coming so late.
+  explicit SenderClock(float late_s) : least_late_s_(late_s), is_steady_(true) {}
+
   // Call it for each fix in order, with the time since the last, or 0 for the first. `late_s` is the cluster's time
   // of receipt less the fix's own time.
   bool has_jumped(float elapsed_s, float late_s) {
