@@ -32,6 +32,8 @@ struct Spell {
   bool has_lapsed() const { return !got_away && silent_s > kStandsS; }
   // How far behind its fixes are, if they keep coming so: its sender is slow, or its clock is.
   int32_t lag_s() const { return received - first_received >= 20 && received - heard > 15 ? received - heard : 0; }
+  // For how long after its latest report the next may still come.
+  int32_t awaited_s() const { return longest_pause_s + kKeepsComingS; }
   // When it was first slow on one of its marks. The first is made some time after that.
   int32_t began(const Mark& mark) const {
     return &mark == &marks.front() && mark.since - since <= 2 * kUnreportedS ? std::min(mark.since, since) : mark.since;
@@ -47,12 +49,14 @@ struct Spell {
   }
   void serialize(auto& serializer) {
     serializer(driver, since, heard, moved, first_received, received, passable, silent_s, spent_s, gained_m, creeping,
-               moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, drove_in, is_pulling_away,
-               got_away, is_off_road, crossed_gap, marks, device_zero_s);
+               moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, longest_pause_s, drove_in,
+               is_pulling_away, got_away, is_off_road, crossed_gap, marks, device_zero_s);
   }
 
   // How long evidence stands if nothing contradicts it.
   static constexpr int32_t kStandsS = 300;
+  // A feed that has been silent for so much longer than ever before has ended.
+  static constexpr int32_t kKeepsComingS = 45;
   // A longer stop is no wait at a light.
   static constexpr int32_t kLongestRedS = 100;
   // A car may be held up for this long before it is reported.
@@ -87,6 +91,8 @@ struct Spell {
   // How far those who got through lately outnumbered those held up, where it was last slow.
   uint8_t lead = 0;
   uint8_t error_m = 0;
+  // The longest time between the receipts of two of its reports.
+  uint8_t longest_pause_s = 0;
   bool drove_in = false;
   // Whether it has been fast since it was last heard, though not yet for long enough to have got away.
   bool is_pulling_away = false;

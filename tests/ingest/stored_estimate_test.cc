@@ -44,6 +44,7 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .overtaking_s = 45,
                        .lead = 130,
                        .error_m = 35,
+                       .longest_pause_s = 200,
                        .drove_in = true,
                        .is_pulling_away = true,
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},

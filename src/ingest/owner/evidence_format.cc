@@ -21,7 +21,14 @@ constexpr std::string_view kMagic = "KEV4";
 constexpr std::string_view kBeneathMagic = "KBN1";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
-enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kCrossedGap = 16 };
+enum SpellFlag : uint32_t {
+  kDroveIn = 1,
+  kGotAway = 2,
+  kIsPullingAway = 4,
+  kIsOffRoad = 8,
+  kCrossedGap = 16,
+  kPauseUnit = 64
+};
 enum DriverFlag : uint32_t { kHasDriven = 1, kStood = 2, kHasGap = 4, kAgeUnit = 8, kLeadUnit = 256 * kAgeUnit };
 constexpr int64_t kMsPerTenth = 100;
 // Fixes that fill an older gap are too late to raise a jam.
@@ -36,7 +43,7 @@ void encode(const Spell& spell, pb::Spells& out) {
   out.add_creeping(std::lround(spell.creeping * kHundredths));
   out.add_moved_up(std::lround(spell.moved_up * kHundredths));
   out.add_flags(spell.drove_in * kDroveIn | spell.got_away * kGotAway | spell.is_pulling_away * kIsPullingAway |
-                spell.is_off_road * kIsOffRoad | spell.crossed_gap * kCrossedGap);
+                spell.is_off_road * kIsOffRoad | spell.crossed_gap * kCrossedGap | spell.longest_pause_s * kPauseUnit);
   out.add_moved(-spell.moved);
   out.add_first_received(-spell.first_received);
   out.add_received(-spell.received);
@@ -91,6 +98,7 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .overtaking_s = static_cast<int32_t>(in.overtaking_s(i)),
                       .lead = static_cast<uint8_t>(in.lead(i)),
                       .error_m = static_cast<uint8_t>(in.error_m(i)),
+                      .longest_pause_s = static_cast<uint8_t>(in.flags(i) / kPauseUnit),
                       .drove_in = (in.flags(i) & kDroveIn) != 0,
                       .is_pulling_away = (in.flags(i) & kIsPullingAway) != 0,
                       .got_away = (in.flags(i) & kGotAway) != 0,

@@ -231,6 +231,7 @@ void Spells::add(const Hold& hold) {
                         .heard = since,
                         .moved = since,
                         .first_received = seconds_ago(hold.age_s - hold.late_s),
+                        .received = seconds_ago(hold.age_s - hold.late_s),
                         .passable = since,
                         .drove_in = cannot_park || came_unseen});
     keep_to_device(entry->spell, hold);
@@ -287,8 +288,9 @@ void Spells::extend(Entry& entry, const Hold& hold) {
   spell.since = std::min(spell.since, since);
   if (time >= spell.heard) {
     spell.heard = time;
-    spell.received = seconds_ago(hold.age_s - hold.late_s);
-    spell.silent_s = std::min(hold.late_s, Spell::kStandsS - kLateStandsS);
+    const int32_t before = std::exchange(spell.received, seconds_ago(hold.age_s - hold.late_s));
+    spell.longest_pause_s = std::clamp<int32_t>(spell.received - before, spell.longest_pause_s, UINT8_MAX);
+    spell.silent_s = std::min<float>(hold.late_s, Spell::kStandsS - std::max<float>(kLateStandsS, spell.awaited_s()));
     spell.is_off_road = is_off_road(hold, time);
     spell.is_pulling_away = false;
     if (has_gained_ground(spell, hold)) spell.moved = time;

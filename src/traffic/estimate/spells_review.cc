@@ -10,8 +10,6 @@ namespace {
 // A longer step of time is an outage, in which nobody could have seen a jam. An owner that catches up takes short
 // steps, however seldom it reviews.
 constexpr int32_t kLongestRoundS = 15;
-// The fixes of a spell that was received within this time may keep coming, however late they are.
-constexpr int32_t kKeepsComingS = 45;
 
 // A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
 // and nobody else has come.
@@ -33,7 +31,7 @@ bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) c
   if (std::max(spell.silent_s, elapsed_s) > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
     // One that is only doubted is kept, though its jam is left out, as its car may yet be heard again.
-    const bool is_old = 1s * (now() - spell.heard) > Places::kOldAfter && spell.received < now() - kKeepsComingS;
+    const bool is_old = 1s * (now() - spell.heard) > Places::kOldAfter && spell.received < now() - spell.awaited_s();
     if (is_old && places.has_outlived(square, now() - spell.heard))
       spell.silent_s = std::max<float>(spell.silent_s, Spell::kStandsS + 1);
     if (places.is_starved(square)) {
@@ -72,6 +70,9 @@ bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jam
                          (spell.has_lapsed() || was_jammed(spell.marks.back().index));
   if (count_silence(spell, places, is_in_jam) && is_in_jam && !spell.has_lapsed())
     note_unheard_jam(spell.marks.back().index, was_jammed);
+  // A late feed's next batch may yet make a jam of it, and would have to guess the way that a forgotten car faces.
+  if (!is_in_jam && now() - spell.received < Spell::kStandsS && now() - spell.heard < kOverdueS)
+    spell.silent_s = std::min<float>(spell.silent_s, Spell::kStandsS);
   if (!spell.has_lapsed()) return true;
   // Where a driver has parked is not worth keeping.
   if (is_in_jam && spell.silent_s < kRememberedS) return true;
@@ -117,7 +118,7 @@ std::set<Square> Spells::late_queues() const {
   for (const Entry& entry : entries_) {
     const Spell& spell = entry.spell;
     if (1s * (now() - spell.heard) <= Places::kOldAfter || spell.got_away) continue;
-    if (spell.lag_s() == 0 || spell.received < now() - kKeepsComingS) continue;
+    if (spell.lag_s() == 0 || spell.received < now() - spell.awaited_s()) continue;
     for (const Spell::Mark& mark : spell.marks)
       squares.insert(Square::at(map_.junction(map_.segment(segments_[mark.index]).tail)));
   }
