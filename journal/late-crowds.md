@@ -36,9 +36,26 @@ This deleted `learn_opening`, `outgrow` and the stored `opening_minutes`. But it
 | | Half of it, and three | Chosen |
 | Where the time of arrival is kept | With each place | Not built. It depends on rounds and on the order of neighbours' news, and must be carried over maps |
 
+## A feed keeps pace
+
+At first every crowd had ten minutes to prove that it was no upload. [A late feed passed as fresh for all that time](bugs/ramping-late-feed-passes-as-fresh.md).
+But an upload comes faster than it was driven, so its fixes differ in lateness, while a feed's are all about as late.
+
+**A crowd whose fixes differ in lateness by under five minutes is a feed once such history has kept coming for two and a half, until it ends.** Lateness that under a quarter as many have as the commonest does not count.
+
+| Question | Option | Outcome |
+|---|---|---|
+| How soon | At once, as in 0.11.0 | Not built. [The backfill that a tester sent](bugs/traffic-backfill-degrades-live-feed.md) keeps pace for 125 s, and must not mark |
+| | After five slots, the least that lets that pass | Chosen. A longer backfill at a feed's pace now marks its place until about three minutes after its end |
+| From when | From the first slot in which it has a quarter of all drivers | A feed that grew from fewer had to wait again |
+| | From the start of the unbroken run of slots with any history, if the crowd itself has come for a minute | Chosen. Where some phone is always late, that is after a minute |
+| How to tell the pace | The variance of lateness | Not built. By arithmetic, 4% of the phones with very slow clocks make a feed look like an upload |
+
+The same test says whether [all parts of an upload](bugs/upload-in-parts-ages-healthy-town.md) are left out, or only the last. This deleted the limit of a quarter, and added more than that.
+
 ## What it costs
 
-- A sender that is over 11 minutes late, and joins a living feed, is marked from its tenth minute and not at once. Until then it cannot be told from a backfill, and answers rest on as many drivers as before.
+- A sender that is over 11 minutes late, and joins a living feed, is marked from its third minute and not at once. Until then it cannot be told from a backfill, and answers rest on as many drivers as before.
   If it is lost within the hour, the mark ends within minutes.
 - A census keeps seven more minutes of counts, and a late feed has a count for each half minute in which a tick's fixes came.
 - After a move between an owner of 0.11.0 and a newer one, a neighbour may count the late drivers of the replayed seconds under both names.

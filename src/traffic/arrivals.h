@@ -3,7 +3,9 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
+#include <vector>
 
 #include "traffic/census.h"
 
@@ -11,12 +13,18 @@ namespace kestrel::traffic {
 
 // The largest of the latest arrivals of late fixes, taken together. Times are slots, as in SquareCensus.
 struct LateCrowd {
-  // Whether it came within ten minutes. A feed that is so young cannot yet be told from a backfill.
+  static constexpr int64_t kBriefSlots = 10 * SquareCensus::kSlotsPerMinute;
+
+  // Whether it came within ten minutes, and does not keep pace. Such a feed cannot yet be told from a backfill.
   bool is_brief() const;
   bool came_lately(int64_t now_slot) const;
-  // Whether it was overdue, lasted no longer than a backfill can, and has been silent for clearly longer than between
-  // any two of its batches.
+  // Whether it has been silent for clearly longer than between any two of its batches.
+  bool has_ended(int64_t now_slot) const;
+  // Whether it was overdue, lasted no longer than a backfill can, and has ended.
   bool was_backfill(int64_t now_slot) const;
+  bool has_part(int64_t slot) const;
+  // The last slot of the part that came at about that time, or else of the next one.
+  int64_t end_of_part(int64_t slot) const;
   // Whether the fixes behind a census's count came with it.
   bool brought(int32_t tick, uint32_t name) const;
   // Those of the counts that came with it in some squares which its history does not explain.
@@ -27,6 +35,10 @@ struct LateCrowd {
   int64_t longest_pause = 0;
   // This includes what it sent before the census begins.
   int64_t lasted = 0;
+  // The slots in which the parts of an upload came, counted back from the last.
+  std::bitset<kBriefSlots> parts;
+  // Whether its fixes have for some minutes kept coming as fast as they were taken, as a feed's do.
+  bool keeps_pace = false;
   // Each is set if that holds for much of all that came late with it.
   bool has_history = false;
   bool is_overdue = false;
@@ -36,6 +48,7 @@ struct LateCrowd {
   bool follows_feed = false;
 };
 
+// Borrows its squares, which must not change meanwhile.
 class Arrivals {
  public:
   // A census must keep its ticks for so long. That covers an upload's history until all the rest of it is settled.
@@ -49,7 +62,7 @@ class Arrivals {
   // The second goes by *history* alone, which is fixes that are later than ordinary delays make them. Both take for how
   // long overdue drivers had kept coming before the open minutes.
   std::optional<LateCrowd> late_crowd(int64_t earlier_minutes) const { return crowd_by(&Slot::late, earlier_minutes); }
-  std::optional<LateCrowd> upload(int64_t earlier_minutes) const { return crowd_by(&Slot::history, earlier_minutes); }
+  std::optional<LateCrowd> upload(int64_t earlier_minutes) const;
 
  private:
   // The sums of the counts that came in one slot. Each includes those after it.
@@ -61,7 +74,10 @@ class Arrivals {
   };
 
   std::optional<LateCrowd> crowd_by(uint32_t Slot::* size, int64_t earlier_minutes) const;
+  // Whether the fixes that came with a crowd differ in lateness by five minutes or more.
+  bool reaches_back(const LateCrowd& crowd) const;
 
+  std::vector<const SquareCensus*> squares_;
   int64_t first_slot_ = 0;
   std::array<Slot, (kMinutes + 1) * SquareCensus::kSlotsPerMinute> slots_;
   // The slots before this one are empty.

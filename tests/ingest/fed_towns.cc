@@ -77,7 +77,8 @@ void FedTowns::upload(char mark, const Fleet& fleet, int history_s) {
 void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const {
   const int64_t second = second_ - ago_s + 3600;
   for (int64_t car = second % fleet.fix_every_s; car < fleet.cars; car += fleet.fix_every_s) {
-    traffic::Fix fix{static_cast<uint64_t>(mark * 1'000'000 + car), now_ms() - int64_t{1000} * (fleet.late_s + ago_s)};
+    traffic::Fix fix{static_cast<uint64_t>(mark * 1'000'000 + fleet.first_car + car),
+                     now_ms() - int64_t{1000} * (fleet.late_s + ago_s)};
     const int64_t own_second = second + 371 * car;
     if (fleet.trip_s != 0) fix.driver += own_second / fleet.trip_s * 1000;
     const int64_t waited_s = own_second / 600 * fleet.waits_s + std::min<int64_t>(own_second % 600, fleet.waits_s);

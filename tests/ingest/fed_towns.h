@@ -36,6 +36,8 @@ class FedTowns : public testing::Test {
     int fix_every_s = 4;
     // Whether its batches are declared as a backfill.
     bool is_backfill = false;
+    // Fleets at one mark are the same cars unless this differs.
+    int first_car = 0;
   };
 
   // It sends a file for every seal, with one road that was measured so long before.

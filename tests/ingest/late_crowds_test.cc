@@ -78,14 +78,15 @@ TEST_P(LateCrowds, ThatAreOneUploadBesideAFeedNeverAgeIt) {
   expect_a_loss_to_show();
 }
 
-TEST_P(LateCrowds, ThatJoinAFeedAndKeepComingAreMarkedFromTheirTenthMinuteUntilTheyEnd) {
+TEST_P(LateCrowds, ThatJoinAFeedAndKeepComingAreMarkedFromTheirThirdMinuteUntilTheyEnd) {
   begin_twins(one_of({8, 16}), 1s * one_of({100, 300, 1200, 4000}));
-  const Fleet crowd{.cars = 120, .late_s = one_of({700, 900, 2400}), .sends_every_s = one_of({1, 20, 120})};
+  const Fleet crowd{.cars = 120, .late_s = one_of({640, 700, 900, 2400}), .sends_every_s = one_of({1, 20, 120})};
   SCOPED_TRACE(fmt::format("{} s late, every {} s, from second {}", crowd.late_s, crowd.sends_every_s, second_));
   fleets_['E'] = crowd;
-  expect_both_fresh(9min);
-  run_for(90s + 1s * crowd.sends_every_s);
-  for (const int64_t end = second_ + 60 * one_of({1, 10, 30}); second_ < end;) {
+  expect_both_fresh(2min);
+  run_for(70s + 2s * (crowd.sends_every_s - 1));
+  for (const int64_t end = second_ + 60 * one_of({1, crowd.late_s > 660 ? 10 : 1, crowd.late_s > 660 ? 30 : 2});
+       second_ < end;) {
     play();
     ASSERT_GT(age_s('D'), 600) << "at second " << second_;
   }
@@ -112,15 +113,36 @@ TEST_P(LateCrowds, ThatStandInAQueueShowItOrMarkItsPlace) {
 }
 
 TEST_P(LateCrowds, ThatGrowFromAFewAreMarkedOnceThePromptPhonesAreUnderAQuarter) {
-  fleets_['D'] = {.cars = 8};
-  fleets_['E'] = {.cars = one_of({4, 6}), .late_s = one_of({640, 700})};
-  run_for(100s);
-  fleets_['E'].cars = one_of({90, 300});
-  run_for(4min);
-  EXPECT_GT(age_s('E'), 600);
+  fleets_['D'] = {.cars = one_of({8, 20})};
+  fleets_['E'] = {.cars = one_of({1, 2, 6}), .late_s = one_of({640, 700})};
+  run_for(1s * one_of({120, 300, 1200}));
+  fleets_['E'].cars = one_of({150, 300});
+  run_for(2min);
+  EXPECT_GT(ages_during(12min, 'E').first, 600);
 }
 
 TEST_P(LateCrowds, ThatUploadInPartsAgeNoTown) {
+  begin_twins(20, 1s * one_of({100, 300}));
+  const int parts = one_of({2, 4, 8});
+  const int apart_s = std::min(one_of({20, 45, 90, 300}), 500 / (parts - 1));
+  const int history_s = one_of({480, 1200});
+  // The prompt ends of parts that follow each other closely would be a burst of drivers.
+  const int late_s = apart_s < 60 ? 35 : 0;
+  const bool end_together = random_.chance(0.5);
+  SCOPED_TRACE(
+      fmt::format("{} parts of {} s, {} s apart, ending together: {}", parts, history_s, apart_s, end_together));
+  for (int part = 0; part < parts; ++part) {
+    // Each part has other cars.
+    upload('E', {.cars = 400 / parts, .late_s = late_s + (end_together ? part * apart_s : 0), .first_car = 400 * part},
+           history_s);
+    expect_both_fresh(1s * apart_s);
+  }
+  expect_both_fresh(70min);
+  expect_a_loss_to_show();
+}
+
+// The second upload adds only the 90 s since the first. A sender of batches that is then lost sends the same.
+TEST_P(LateCrowds, ThatUploadTheSameCarsAgainAgeNoYoungTown) {
   begin_twins(20, 100s);
   for (int part = 0; part < 2; ++part, run_for(90s)) upload('E', {200}, 480);
   run_for(1min);
@@ -129,16 +151,19 @@ TEST_P(LateCrowds, ThatUploadInPartsAgeNoTown) {
 }
 
 TEST_P(LateCrowds, ThatReportAQueueInBatchesShowItOrMarkItsPlace) {
+  const int every_s = one_of({30, 60, 120, 240});
+  const int late_s = 590 - every_s - one_of({0, 0, 30, 200});
+  SCOPED_TRACE(fmt::format("{} s late, every {} s", late_s, every_s));
   begin_twins(200, 2min);
-  fleets_['E'] = {.cars = 10, .late_s = 470, .sends_every_s = 120, .queues_from = second_ - 470};
-  run_for(6min);
-  int shown = 0;
-  for (int seal = 0; seal < 24; ++seal) {
-    run_for(5s);
-    shown += has_jam() || age_s('E') > 600;
+  fleets_['E'] = {.cars = 10, .late_s = late_s, .sends_every_s = every_s, .queues_from = second_ - late_s};
+  run_for(4min + 2s * every_s);
+  for (int seal = 0; seal < 60; ++seal) {
+    play();
+    ASSERT_TRUE(has_jam() || age_s('E') > 600) << "at second " << second_;
   }
-  EXPECT_GT(shown, 0);
-  test::expect_known_bug("batched-late-jam-comes-and-goes", shown == 24);
+  fleets_.erase('E');
+  run_for(std::max(1min + 1s * every_s, 310s - 1s * late_s));
+  expect_both_fresh(3min);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateCrowds, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());

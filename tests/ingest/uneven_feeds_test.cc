@@ -567,13 +567,16 @@ TEST_F(Uploads, OneFromBeforeALivingFeedDoesNotAgeIt) {
   EXPECT_GT(age_s('D'), 600);
 }
 
-TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes) {
+TEST_F(Uploads, ABackfillAtAFeedsPaceAgesALivingFeedOnlyFromItsThirdMinuteUntilItEnds) {
   fleets_ = {{'D', {40}}};
   run_for(75s);
   ASSERT_LT(age_s('D'), 6);
   fleets_['E'] = {.cars = 320, .late_s = 900};
-  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_LT(ages_during(2min, 'D').second, 6) << owner;
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_LT(ages_during(40s, 'D').second, 6) << owner;
+  run_for(1min);
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(1min, 'D').first, 600) << owner;
   fleets_.erase('E');
+  run_for(190s);
   EXPECT_LT(ages_during(30min, 'D').second, 6);
 }
 
