@@ -78,6 +78,8 @@ On real processes, a new feed was 640 s late, with one car in 30 that was 560 s 
 ## What stays
 
 - An upload that comes in a feed's first 90 s, or comes again after ten minutes, is in doubt and marks as before. So four tests of `Bursts` and `Uploads` still declare theirs. The others that 0.11.0 had to declare no longer do.
+  Leaving out any brief crowd that has been silent for five minutes, whatever came before it, was tried. A new place's sender of late batches, five or eight minutes apart, then passed as fresh between them, which two cases of `LateBatches` and one of `FirstLateBatch` showed.
+  A longer wait was not tried. It would still end the mark of such a sender's loss within the hour for which it is promised.
 - [An upload of under six minutes](bugs/short-upload-hides-young-loss.md) is not recognized.
 
 ## Tests
