@@ -196,8 +196,38 @@ The real trips compare the programs before and after both changes. Porto's diffe
 In the families, `long-waves` shows 86.6% for 78.5%, and `poor-gps-jam`, `sparse-fixes` and `moved-10-50-m` gain about two points. No family's overstated answers or error rose by more than 0.1 points.
 Every drawn test of `tests/traffic` passes unchanged, though those tests did shape the rules.
 
+### A flowing road, found after the verdict
+
+The model was fitted on SUMO and the families alone. In Kestrel's own simulator, whose fleet is far denser, it raised many short segments before lights, and `kestrel score` missed a target that it had met.
+So the first look now leaves out a segment whose fading count of passers over 90 s is above 1. The weights were not fitted again, and the tables above are from before this rule.
+
+| Porto, by `kestrel score` | Before the sums | With them | With the rule (chosen) | With a limit of 0.4 |
+|---|---|---|---|---|
+| False jams where cars stand or crawl, with a target of 0.5% | 0.09% | 0.55% | 0.26% | 0.16% |
+| False jams on other roads, which miss that target in any case | 1.20% | 1.38% | 1.32% | 1.27% |
+| Median error of trips | 3.13% | 3.41% | 3.18% | 3.14% |
+| Median error of times to a pickup | 3.86% | 4.20% | 4.04% | 3.98% |
+| Excess of trips that end before a light | 0.3% | 7.8% | 2.2% | 1.2% |
+| Median time until a jam shows | 24 s | 18 s | 18 s | 18 s |
+| Shown in three recordings of SUMO's Malta, of 656 | 91.9% | 93.6% | 93.6% | 93.3% |
+
+With the rule, seeds 9007 to 9010 of Malta show **95.7%** of jams, with **0.243%** of false ones and a mean error of trips of **156.4 s**. Seeds 9002, 9003 and 9005 lose one jam in all, and the other two were not run again.
+The share of false jams depends on the mix of worlds. Those seven recordings together have 0.254%, for 0.231% with no sums.
+
+**Trips are still a little worse in that simulator,** and many marginal jams remain. This is `kestrel_bench takeovers` on Porto at a density of 0.2, with seeds 9101 to 9103, 30 s after the change of owner.
+
+| | No sums | With them | With the rule |
+|---|---|---|---|
+| Segments marked as jammed | 5,093 | 10,698 | 9,610 |
+| Those that are truly in a planted jam | 2,671 | 2,875 | 2,848 |
+| Segments that are twice too slow, and by 10 s | 1,360 | 4,916 | 4,273 |
+| Error of trips | 14.25% | 14.51% | 14.37% |
+| Jammed segments that a summary loses, and invents | 10.7%, 14.2% | 18.9%, 19.8% | 18.0%, 19.1% |
+| Planted ones that it loses | 70 | 77 | 77 |
+
 ### What is left
 
+- The next fit should have Kestrel's own simulator among its examples, and a larger least rise is worth trying. What the new marks cost query nodes in staging was not measured.
 - In Malta, 40 of the 44 jams that no answer of the model could show had no question at all in their two minutes.
 - A raised delay is not held, so it can come and go until `Jams` has found the jam, and it goes when its place loses its feed.
 - The first design did better where phones report only after moving, or seldom, and under frozen gateways, because it could also lower a delay and read silent cars. None of that is served.

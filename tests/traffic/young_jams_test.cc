@@ -72,6 +72,17 @@ TEST(YoungJams, NorDoesALineThatOthersPass) {
   EXPECT_EQ(delays_by(raise_all, add_cars), delays_by(raise_nothing, add_cars));
 }
 
+// Each time, two cars crawl up to a junction for under a minute, just after a dozen have driven through it.
+TEST(YoungJams, NorDoesARoadThatHasJustBeenFlowing) {
+  const auto add_cars = [](Street& street) {
+    for (int start_s = 0; start_s < 800; start_s += 130) {
+      street.drive_every(5, street.free_flow(), start_s, start_s + 60);
+      for (const int later_s : {62, 66}) street.drive(street.queue(1100, 55, 1.0), start_s + later_s);
+    }
+  };
+  EXPECT_EQ(delays_by(raise_all, add_cars), delays_by(raise_nothing, add_cars));
+}
+
 TEST(YoungJams, ARepeatedFixAndAFollowersCopyChangeNothing) {
   const auto add_cars = [](Street& street) { add_long_waves(street, 80); };
   const auto add_twice = [&](Street& street) {

@@ -32,6 +32,8 @@ constexpr float kMostPassedShare = 0.15F;
 // needs, and tells a queue from a rank better.
 constexpr float kShownS = 120;
 constexpr float kEnoughCars = 3.5F;
+// A segment flows, and ordinary traffic has measured it, if its count of those who lately got through is over this.
+constexpr float kFlowingPassers = 1;
 // No segment gets more delay for each metre, more than so many times what the second driver has lost, or more in all.
 constexpr float kMostYoungSPerM = 2.5F;
 constexpr float kMostYoungLosses = 5;
@@ -325,7 +327,7 @@ std::vector<JamQuestion> Asker::questions() {
     if (!corridors_.segments().is_own(index)) break;
     const float least_s = least_delay_s(free_s(index), known_s(index));
     const float room_s = std::min(kMostYoungSPerM * (corridors_[index].length_m + 8), kMostYoungS);
-    if (room_s < least_s) continue;
+    if (room_s < least_s || in_.spells.gate(index).lately > kFlowingPassers) continue;
     list_parts(index, parts);
     Testimony testimony;
     for (const Part& part : parts)
