@@ -75,6 +75,10 @@ A probe takes 2.3% more instructions in `kestrel_bench counts`, with other chang
 The run on the cabs is mostly the closing of rounds, and its CPU time rose from 460 and 470 s to 550 and 568 s, on a busy machine.
 On real processes, a new feed was 640 s late, with one car in 30 that was 560 s late and one in 30 that was 740 s late. 0.11.0 gave unmarked answers from second 10 to 74, and this change gave none.
 
+With the rule of pace, at three minutes, the cabs were run once more by cab. In the first and second week, 99.942% and 99.910% were marked when 95% were late, and 0.018% and 0.026% of the healthy feed.
+A loss of 95% marked 99.52% and 99.40%, and one of 85% marked 90.92% and 87.31%. The first week's two are up to 0.1 below the manual's figures. No fix is late in those runs, and the code before this rule was not run beside it.
+A probe then took 11,682 instructions in `bench/counts`, which is 3.3% over its budget, with other changes in between.
+
 ## What stays
 
 - An upload that comes in a feed's first 90 s, or comes again after ten minutes, is in doubt and marks as before. So four tests of `Bursts` and `Uploads` still declare theirs. The others that 0.11.0 had to declare no longer do.
