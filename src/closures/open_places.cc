@@ -145,15 +145,17 @@ bool start_on_closed_road(const map::Map& map, const map::MapBarriers& barriers,
       if (way.segment.valid() && (rank(way) < rank(best) || wins_tie(way))) best = way;
     }
   }
-  if (const uint64_t ahead_cm = way_out_cm(best); ahead_cm > 0) {
+  // A car that could turn round and drive back has no need to back out.
+  const map::Position back = turned_round(map, best);
+  const bool may_drive_back = pin.rule->version >= 7 && back.segment.valid() && way_out_cm(back) > 0;
+  if (const uint64_t ahead_cm = way_out_cm(best); ahead_cm > 0 && !may_drive_back) {
     if (const auto moved = back_out(map, barriers, pin, best, std::min<uint64_t>(kMouthCm, ahead_cm - 1), snap))
       return *moved;
   }
   // It turns round for free, so its way out never begins by doubling back.
-  if (const map::Position turned = turned_round(map, best);
-      pin.rule->version >= 4 && turned.segment.valid() && is_closed(map, barriers, turned.segment) &&
-      std::ranges::count(open_turns(map, barriers, best.segment), turned.segment) > 0) {
-    best = turned;
+  if (pin.rule->version >= 4 && back.segment.valid() && is_closed(map, barriers, back.segment) &&
+      std::ranges::count(open_turns(map, barriers, best.segment), back.segment) > 0) {
+    best = back;
   }
   snap.count = 1;
   snap.slots.front() = best;

@@ -663,6 +663,18 @@ TEST_F(Placing, NavigateTurnsBackADriverAtTheMouthOfAClosureButNotOneDeepInIt) {
   }
 }
 
+// Each of its ends is as near as the other. The bend gives all points beside it that very place.
+TEST_F(Placing, APickupInTheMiddleOfAShortClosedTwoWayStreetIsMovedToTheNearestOpenRoad) {
+  two_banks();
+  way({{0, 100}, {10, 25}, {60, 25}, {60, 200}, {0, 200}});
+  way({{40, 0}, {60, 0}, {60, 25}});
+  way({{40, 0}, {40, -50}, {100, -50}, {100, 300}, {0, 300}});
+  const int street = way({{0, 0}, {20, 5}, {40, 0}});
+  const v1::RouteResponse route = closing({street}).route({at(-150, 0), at(20, 12)});
+  ASSERT_EQ(route.moved_size(), 1);
+  EXPECT_NEAR(route.moved(0).distance_m(), 13, 0.5);
+}
+
 // The only way out of a one-way street is the closed side of a two-way one, whose other side leads to open roads.
 TEST_F(Placing, NavigateLeavesADriverOnTheWayOutThatItGave) {
   two_banks();
