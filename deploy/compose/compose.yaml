@@ -24,7 +24,7 @@ services:
     healthcheck: {test: [CMD, curl, -fs, "http://cluster:8470/ready"], interval: 2s, start_period: 60s}
   drivers:
     <<: *kestrel
-    command: simulate --map town.map --url http://cluster:8470 --token-file secret
+    command: simulate --map town.map --url http://cluster:8470 --token-file secret --trusted-network
     depends_on: {cluster: {condition: service_healthy}}
 
 volumes:

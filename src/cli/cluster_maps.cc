@@ -18,7 +18,7 @@ void add_maps_option(CLI::App& app, std::vector<fs::path>& files) {
 }
 
 ClusterMaps::ClusterMaps(const std::vector<fs::path>& files, const ClusterOptions& cluster)
-    : urls_(cluster.urls), credentials_(cluster.credentials.read()) {
+    : urls_(cluster.urls), credentials_(cluster.credentials.read(cluster.urls)) {
   for (const fs::path& file : files) {
     const map::Map map = map::Map::open(file);
     files_.emplace(map.id(), file);

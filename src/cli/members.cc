@@ -29,9 +29,15 @@ struct Options {
   CredentialOptions credentials;
 };
 
+std::vector<std::string> urls_in(const Options& options) {
+  std::vector<std::string> urls = options.urls;
+  urls.insert(urls.end(), options.ingest.begin(), options.ingest.end());
+  return urls;
+}
+
 // A loop on which to wait for one of store/admin.h's tasks.
 struct Caller {
-  explicit Caller(const Options& options) : thread("members", options.credentials.read()) {}
+  explicit Caller(const Options& options) : thread("members", options.credentials.read(urls_in(options))) {}
   ~Caller() { thread.stop(); }
 
   template <typename T>

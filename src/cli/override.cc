@@ -43,7 +43,7 @@ struct Options {
 template <typename In, typename Out, typename Print>
 int call(const Options& options, const net::Method<In, Out>& method, In request, Print print) {
   constexpr bool kIsChange = requires { request.version(); };
-  const net::LoopThread thread{"override", options.any.credentials.read()};
+  const net::LoopThread thread{"override", options.any.credentials.read({options.any.url})};
   if constexpr (kIsChange) {
     request.set_version(
         value_or_fail(call_any(thread, options.any.url, client::kDrawVersion, {}, kPatience)).version());

@@ -54,6 +54,13 @@ net::Address address_of(const std::string& text) { return value_or_fail(net::Add
        danger, remedy);
 }
 
+void check_encrypted(const std::vector<std::string>& urls, std::string_view danger) {
+  for (const std::string& url : urls) {
+    const net::Address peer = address_of(url);
+    if (!peer.tls && !peer.is_loopback()) refuse(fmt::format("calling {} {}", url, danger), "use https");
+  }
+}
+
 std::string token_in(const std::string& file) { return file.empty() ? "" : net::read_token(file); }
 
 std::string secret_of(const SecurityOptions& options) {
@@ -71,15 +78,23 @@ void CredentialOptions::add_to(CLI::App& app) {
   app.add_option("--ca-file", ca_file, "PEM certificates to check https nodes against; the system's by default")
       ->envname("KESTREL_CA_FILE")
       ->group(kGroup);
+  // Off, as whoever can watch the network could then use the token. Turn it on for nodes that have the same flag. See
+  // journal/bugs/command-sends-token-in-clear.md.
+  app.add_flag("--trusted-network", trusted_network, "Send the token to http URLs beyond loopback too")
+      ->envname("KESTREL_TRUSTED_NETWORK")
+      ->group(kGroup);
 }
 
 // The files are checked only here, because CLI11 checks the environment even for commands that are not being run.
-net::Credentials CredentialOptions::read() const {
+net::Credentials CredentialOptions::read(const std::vector<std::string>& urls) const {
   if (!ca_file.empty() && !std::ifstream{ca_file}) fail(Code::kInvalidArgument, "cannot read {}", ca_file);
   if (token_file.empty() && std::ifstream{local_secret_path()}) {
     return {.token = net::read_token(local_secret_path()), .ca_file = ca_file, .is_local = true};
   }
-  return {.token = token_in(token_file), .ca_file = ca_file};
+  const net::Credentials given{
+      .token = token_in(token_file), .ca_file = ca_file, .needs_tls = !token_file.empty() && !trusted_network};
+  if (given.needs_tls) check_encrypted(urls, "would send the token over the network in clear");
+  return given;
 }
 
 void SecurityOptions::add_to(CLI::App& app) {
@@ -119,10 +134,7 @@ void SecurityOptions::check_private(const std::string& listen, const std::vector
   if (!uses_tls() && !address_of(listen).is_loopback()) {
     refuse(fmt::format("listening on {} {}", listen, kInClear), "give --tls-cert and --tls-key");
   }
-  for (const std::string& url : peer_urls) {
-    const net::Address peer = address_of(url);
-    if (!peer.tls && !peer.is_loopback()) refuse(fmt::format("calling {} {}", url, kInClear), "use https");
-  }
+  check_encrypted(peer_urls, kInClear);
 }
 
 void SecurityOptions::check_queries_guarded(const std::string& listen) const {

@@ -14,11 +14,14 @@ namespace kestrel::cli {
 // For commands that call a cluster.
 struct CredentialOptions {
   void add_to(CLI::App& app);
-  // Without a token file, this user's local secret if there is one.
-  net::Credentials read() const;
+  // Without a token file, this user's local secret if there is one. Throws a Failure if a token would go to one of
+  // `urls` in clear beyond loopback, unless that network is trusted. Calls to URLs that are learned later fail
+  // likewise.
+  net::Credentials read(const std::vector<std::string>& urls) const;
 
   std::string token_file;
   std::string ca_file;
+  bool trusted_network = false;
 };
 
 // For commands that serve.

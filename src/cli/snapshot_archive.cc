@@ -123,7 +123,7 @@ int follow(const Options& options) {
   ClusterMaps maps{options.maps, options.cluster};
   snapshot::ArchiveWriter archive{options.out, std::bind_front(&ClusterMaps::copy, &maps)};
   std::optional<snapshot::Reader> reader;
-  net::Credentials credentials = options.cluster.credentials.read();
+  net::Credentials credentials = options.cluster.credentials.read(options.cluster.urls);
   uint64_t cluster = archive.cluster();
   const auto connect = [&] {
     cluster = cluster_to_follow(cluster, options.cluster.urls, credentials);
@@ -138,7 +138,8 @@ int follow(const Options& options) {
   Result<> copied;
   do {
     try {
-      if (!copied && copied.error().code == Code::kUnauthenticated) credentials = options.cluster.credentials.read();
+      if (!copied && copied.error().code == Code::kUnauthenticated)
+        credentials = options.cluster.credentials.read(options.cluster.urls);
       if (!copied || cluster == 0) connect();  // If this throws there may be no reader, until it works.
       copied = copy_new(options, *reader, archive, stop, progress);
       archive.note_cluster(cluster);  // Only now has a full disk got room.

@@ -16,7 +16,7 @@ struct Options {
 };
 
 int show_status(const Options& options) {
-  const net::LoopThread caller{"status", options.any.credentials.read()};
+  const net::LoopThread caller{"status", options.any.credentials.read({options.any.url})};
   const auto status = value_or_fail(caller.call(options.any.url, cluster::kStatus, {}, 5s));
   fmt::print("{}", options.json ? net::to_json(status) + '\n'
                                 : cluster::status_text(status, options.all_regions ? SIZE_MAX : kRegionsShown));

@@ -24,7 +24,7 @@ struct ForgetOptions {
 };
 
 int run(const ForgetOptions& options) {
-  const net::LoopThread caller{"members", options.credentials.read()};
+  const net::LoopThread caller{"members", options.credentials.read({options.url})};
   const std::set<std::string> names = value_or_fail(forget_voters(caller, options.url, {}));
   if (options.json) {
     std::vector<std::string> quoted(names.size());

@@ -76,7 +76,8 @@ std::string checked_token(const std::string& given) {
 
 // One network thread, and what only it touches.
 struct Worker {
-  explicit Worker(const Options& options) : thread("client", {options.token, options.ca_file}) {
+  explicit Worker(const Options& options)
+      : thread("client", {.token = options.token, .ca_file = options.ca_file, .needs_tls = options.needs_tls}) {
     id = thread.run([] { return std::this_thread::get_id(); });
   }
 

@@ -47,6 +47,8 @@ struct Options {
   bool json = false;
   // The caller's zone, as its nodes have it in --zone. Calls and pushes go to those nodes while they keep up.
   std::string zone;
+  // Calls no node by plain http beyond loopback, not even one that it has learned of from another.
+  bool needs_tls = false;
 };
 
 // Safe to share between threads, which then share one snapshot floor.

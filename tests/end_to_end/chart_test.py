@@ -158,7 +158,9 @@ class Chart(KubernetesTest, ContainerTest):
         [added] = self.run_new_pods(1)
         url = f"{scheme}://{added['address']}:8470"
         wait_for("the new pod", lambda: self.is_ready(added))
-        known = json.loads(succeed("status", "--json", "--url", url, "--token-file", admin))["nodes"]
+        known = json.loads(succeed("status", "--json", "--url", url, "--token-file", admin, "--trusted-network"))[
+            "nodes"
+        ]
         zones = {node["node"]["name"]: node["node"].get("zone") for node in known}
         self.assertEqual((zones["eta-ingest-0"], zones[added["metadata"]["name"]]), ("a", "b"))
         scaled_on = self.read("hpa", "eta-query-1")["spec"]["metrics"][0]["pods"]["metric"]["name"]

@@ -61,7 +61,8 @@ Result<ClientConnection*> ConnectionPool::connection_for(std::string_view url, c
   }
   const Address& address = peer->second.address;
   if (credentials_.needs_tls && !request.anonymous && !address.tls && !address.is_loopback()) {
-    return error(Code::kUnavailable, "{} is not called, since that would send the secret in clear; use https", url);
+    return error(Code::kUnavailable,
+                 "{} is not called, since that would send a token in clear; use https, or give --trusted-network", url);
   }
   const size_t lane = lane_for(request, asked);
   Connections& connections = peer->second.lanes[lane];

@@ -191,6 +191,8 @@ spec:
       args: {{ toJson (append (last .) "--token-file=/run/secrets/admin-token") }}
       {{- if $root.Values.tlsSecretName }}
       env: [{name: KESTREL_CA_FILE, value: /run/tls/ca.crt}]
+      {{- else }}
+      env: [{name: KESTREL_TRUSTED_NETWORK, value: "1"}]
       {{- end }}
       volumeMounts:
         - {name: data, mountPath: /data}
