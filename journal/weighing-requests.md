@@ -18,4 +18,5 @@ Calls between nodes are not walked. They need the secret, and protobuf's own lim
 150 random recipes caught neither bug when I planted them again. So the test goes through every list, choice and self-holding type instead. That still missed the nesting, as the builder left out a field's head
 once its content filled the body, which had also hidden the 268 MB. With that mended, it catches both. Plant the old bug before trusting a new fuzzer.
 
-The fuzzer also builds the requests of tools and nodes, and starts from those extreme recipes.
+The fuzzer also builds the requests of tools and nodes, and starts from those extreme recipes. It ran for ten minutes before that change and ten after, with no find.
+Those were only 2,612 and 2,568 inputs, as each can take seconds under the sanitizers and the machine was crowded. Requests are decoded but not answered.
