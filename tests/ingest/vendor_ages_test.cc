@@ -102,7 +102,7 @@ TEST_F(VendorAgesAtABorder, ARegionThatStoppedSealingBeforeItsProbesGaveWayKeeps
   EXPECT_EQ(age(), 0s);
   stopped.set_made_unix_ms(stopped.made_unix_ms() - to_ms(12min));
   stopped.set_fixes_stamp_ms(stopped.fixes_stamp_ms() - to_ms(12min));
-  snapshot_.freshness[1].fixes_as_of = Instant{} - 12min;
+  snapshot_.freshness[RegionId{1}].fixes_as_of = Instant{} - 12min;
   dead_.lag_ms = to_ms(8min);
   snapshot::set_places(std::array{dead_}, stopped);
   EXPECT_EQ(age(), 20min);
