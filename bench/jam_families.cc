@@ -114,16 +114,6 @@ SpeedLimit stage_crawl(JamWorld& world) {
   return as_incident(world, place, crawl_at(place, spread(world.random(), 0.6, most_m_s)));
 }
 
-// It is no jam, or only just one, and it stays as it is.
-SpeedLimit stage_slow_road(JamWorld& world) {
-  Place place = any_place(world, 100, 600);
-  place.since_s = world.random().uniform(-100, 400);
-  place.until_s = 2 * JamWorld::kSeconds;
-  const SpeedLimit limit = crawl_at(place, world.free_m_s() / world.random().uniform(2, 5));
-  world.set_truth(limit, place.head_m - place.length_m - 100);
-  return limit;
-}
-
 SpeedLimit stage_standstill(JamWorld& world) {
   const Place place = any_place(world, 250, 450);
   return as_incident(world, place, standstill_at(place, spread(world.random(), 0.4, 2)));
@@ -232,23 +222,6 @@ JamWorld stops(Random seed, double least_s, double most_s, double most_share) {
   return world;
 }
 
-// Every probe stops at about one place, for no longer than at a red light. In half of the worlds, none gives a speed.
-JamWorld drop_off(Random seed) {
-  JamWorld world = empty_street(seed);
-  Random& random = world.random();
-  const Place place = any_place(world, 0, 30);
-  const double stops_s = random.uniform(30, 90);
-  const bool has_sensors = random.chance(0.5);
-  for_each_start(world, spread(random, 12, 60), [&](double second) {
-    const double stop_m = place.head_m - random.uniform(0, place.length_m);
-    const double until_s = second + stop_m / world.free_m_s() + stops_s * random.uniform(0.8, 1.1);
-    PhonePlan phone = usual_phone(random);
-    phone.has_sensors = has_sensors;
-    world.add({.limit = stop_at(stop_m, until_s), .start_s = second, .phone = phone});
-  });
-  return world;
-}
-
 JamWorld one_liar(Random seed) {
   JamWorld world = empty_street(seed);
   Random& random = world.random();
@@ -352,12 +325,10 @@ constexpr std::array kFamilies{
     JamFamily{"standstill", plain<stage_standstill>},
     JamFamily{"stop-and-go", plain<stage_short_waves>},
     JamFamily{"long-waves", plain<stage_long_waves>},
-    JamFamily{"slow-road", plain<stage_slow_road>},
     JamFamily{"red-light", red_light<true>},
     JamFamily{"unmapped-light", red_light<false>},
     JamFamily{"rank", rank},
     JamFamily{"kerb-stops", [](Random random) { return stops(random, 20, 120, 0.9); }},
-    JamFamily{"drop-off", drop_off},
     JamFamily{"parked", [](Random random) { return stops(random, 200, 1500, 0.6); }},
     JamFamily{"one-liar", one_liar},
     JamFamily{"ramp-queue", beside_ramp<AtRamp::kRampQueues>},

@@ -3,15 +3,15 @@
 
 #include <cmath>
 
+#include "bench/jam_estimator_option.h"
 #include "bench/jam_families.h"
-#include "bench/jam_model_option.h"
 #include "bench/jam_trial.h"
 
 namespace kestrel::bench {
 namespace {
 
 struct FamilyOptions {
-  JamModelOption model;
+  EstimatorOption estimator;
   std::vector<std::string> only;
   uint64_t seed = 1'000'000;
   size_t worlds = 300;
@@ -35,10 +35,11 @@ std::string pooled(std::span<const JamMarks> worlds, std::pair<double, double> J
   return fmt::format("{:.1f} ±{:.1f}", 100 * hits / all, 100 * std::sqrt(variance) / all);
 }
 
-JamMarks try_world(const JamFamily& family, uint64_t seed, const traffic::JudgeJams& judge, bool loses_owners) {
+JamMarks try_world(const JamFamily& family, uint64_t seed, const traffic::MakeJamEstimator& estimator,
+                   bool loses_owners) {
   const JamWorld world = family.world(seed);
   check::Solver solver{world.map()};
-  check::LocalEngine engine{world.map(), solver, nullptr, judge};
+  check::LocalEngine engine{world.map(), solver, nullptr, estimator};
   if (family.loses_owners || loses_owners) engine.keep_losing_owners();
   return mark_answers(label_world(world), play_world(world, engine));
 }
@@ -57,13 +58,13 @@ int score_families(const FamilyOptions& options) {
     if (std::ranges::count(jam_families(), name, &JamFamily::name) == 0)
       fail(Code::kInvalidArgument, "there is no family called {}", name);
   }
-  const traffic::JudgeJams judge = options.model.judge();
+  const traffic::MakeJamEstimator estimator = options.estimator.maker();
   if (!options.lists_worlds) fmt::print(kRow, "Percent", "Shown", "Missed", "Overstated", "Error");
   for (const JamFamily& family : jam_families()) {
     if (!options.only.empty() && std::ranges::count(options.only, family.name) == 0) continue;
     std::vector<JamMarks> worlds(options.worlds);
     tbb::parallel_for(size_t{0}, worlds.size(), [&](size_t at) {
-      worlds[at] = try_world(family, options.seed + at, judge, options.loses_owners);
+      worlds[at] = try_world(family, options.seed + at, estimator, options.loses_owners);
     });
     if (options.lists_worlds) {
       list_worlds(family, options.seed, worlds);
@@ -76,7 +77,7 @@ int score_families(const FamilyOptions& options) {
 }
 
 void add_family_options(CLI::App& app, FamilyOptions& options) {
-  options.model.add_to(app);
+  options.estimator.add_to(app);
   app.add_option("--family", options.only, "Score only these");
   app.add_option("--seed", options.seed, "Of the first world. Fits use those below the default")->capture_default_str();
   app.add_option("--worlds", options.worlds, "How many of each family")

@@ -1,14 +1,14 @@
-// The two commands by which bench/jam_sums fits and judges the model of young jams.
+// The two commands by which bench/jam_sums fits and judges the estimator of experiments/jam_sums.
 //
-// `kestrel_bench sums-examples` saves the model's questions beside the truth, from a recording or from the families
-// of random worlds. `kestrel_bench sums-score` is `kestrel score --recording` with a choice of model.
+// `kestrel_bench sums-examples` saves the estimator's questions beside the truth, from a recording or from the families
+// of random worlds. `kestrel_bench sums-score` is `kestrel score --recording` with a choice of estimator.
 #include <tbb/parallel_for.h>
 
 #include <fstream>
 #include <mutex>
 
+#include "bench/jam_estimator_option.h"
 #include "bench/jam_families.h"
-#include "bench/jam_model_option.h"
 #include "bench/jam_trial.h"
 #include "net/json.h"
 #include "tools/check/score/recorded_sites.h"
@@ -18,13 +18,13 @@
 namespace kestrel::bench {
 namespace {
 
-using Question = traffic::JamQuestion;
+using jam_sums::Question;
 
 // One watched road at one time. All are floats, so that the file is a plain table.
 struct SumsExample {
   JamLabel label;
-  // The answer if no young jam is raised.
-  float answer_s = 0;
+  // The delay of ordinary traffic on the segments that have no question.
+  float rest_s = 0;
   // How many moments it stands for.
   float weight = 0;
   // How many questions it has. They lie in order in the other file.
@@ -55,41 +55,47 @@ class SumsExamples {
   std::ofstream questions_;
 };
 
-// What all regions asked at the latest time, by segment.
+// What the estimators of all regions asked at the latest time, by segment.
 class AskedQuestions {
  public:
-  // It raises nothing.
-  traffic::JudgeJams recorder() {
-    return [this](std::span<const Question> questions) {
-      const std::scoped_lock lock{mutex_};
-      for (const Question& question : questions) questions_[question.segment] = question;
-    };
+  explicit AskedQuestions(const map::Map& map) : map_(map), ordinary_s_(map.segments().size()) {}
+
+  traffic::MakeJamEstimator recorder(std::function<bool()> is_wanted) {
+    return jam_sums::recorder_of(std::move(is_wanted),
+                                 [this](const traffic::WatchedSegments& segments, std::span<const Question> questions,
+                                        const std::function<float(uint32_t)>& ordinary_s) {
+                                   const std::scoped_lock lock{mutex_};
+                                   for (const Question& question : questions)
+                                     questions_[segments[question.index]] = question;
+                                   for (uint32_t index = 0; segments.is_own(index); ++index)
+                                     ordinary_s_[segments[index]] = ordinary_s(index);
+                                 });
   }
   void clear() { questions_.clear(); }
 
-  std::vector<Question> on(const map::Map& map, const sim::Stretch& stretch) const {
+  // Fills in the example's `rest_s`.
+  std::vector<Question> on(const sim::Stretch& stretch, SumsExample& example) const {
     std::vector<Question> questions;
     for (const SegmentId id : stretch.segments) {
-      if (const auto found = questions_.find(map.original_of(id)); found != questions_.end())
-        questions.push_back(found->second);
+      const auto found = questions_.find(map_.original_of(id));
+      if (found != questions_.end()) questions.push_back(found->second);
+      if (found == questions_.end()) example.rest_s += ordinary_s_[map_.original_of(id)];
     }
     return questions;
   }
 
  private:
+  const map::Map& map_;
   std::mutex mutex_;
   std::unordered_map<SegmentId, Question> questions_;
+  IdVector<SegmentId, float> ordinary_s_;
 };
-
-float answer_s(check::LocalEngine& engine, const sim::Stretch& stretch) {
-  return static_cast<float>(engine.times_along({&stretch, 1}).front()) / 1000;
-}
 
 struct SumsOptions {
   std::filesystem::path map;
   std::string out;
   check::ScoreOptions score;
-  JamModelOption model;
+  EstimatorOption estimator;
   size_t worlds = 0;
 };
 
@@ -101,15 +107,14 @@ float chance_of_keeping(const JamLabel& label) {
 void save_world(const JamFamily& family, uint64_t seed, SumsExamples& out) {
   const JamWorld world = family.world(seed);
   const std::vector<JamLabel> labels = label_world(world);
-  AskedQuestions asked;
+  AskedQuestions asked{world.map()};
   check::Solver solver{world.map()};
-  check::LocalEngine engine{world.map(), solver, nullptr, asked.recorder()};
+  check::LocalEngine engine{world.map(), solver, nullptr, asked.recorder([] { return true; })};
   Random random{seed, hash64("examples")};
   play_world(world, engine, [&](size_t moment) {
-    const float chance = chance_of_keeping(labels[moment]);
-    const std::vector<Question> questions = asked.on(world.map(), world.road());
-    if (moment != 0 && !questions.empty() && random.chance(chance))
-      out.add({.label = labels[moment], .answer_s = answer_s(engine, world.road()), .weight = 1 / chance}, questions);
+    SumsExample example{.label = labels[moment], .weight = 1 / chance_of_keeping(labels[moment])};
+    const std::vector<Question> questions = asked.on(world.road(), example);
+    if (moment != 0 && !questions.empty() && random.chance(1 / example.weight)) out.add(example, questions);
     asked.clear();
   });
 }
@@ -145,10 +150,11 @@ void save_recording(const SumsOptions& options, SumsExamples& out) {
   const map::Map map = map::Map::open(options.map);
   const sim::Places places{map};
   const sim::Recording recording{map, options.score.recording};
-  AskedQuestions asked;
+  AskedQuestions asked{map};
   check::Solver solver{map};
   int64_t ms = 0;
-  check::LocalEngine engine{map, solver, nullptr, asked.recorder()};
+  check::LocalEngine engine{map, solver, nullptr,
+                            asked.recorder([&] { return ms >= kWarmUpMs && ms % (2 * kAskEveryMs) == 0; })};
   const int64_t start_ms = engine.start();
   sim::RecordedFleet fleet{
       places, recording, options.score.probe_share, options.score.seed, start_ms, options.score.population.quirks};
@@ -178,15 +184,11 @@ void save_recording(const SumsOptions& options, SumsExamples& out) {
     for (size_t site = 0; site < sites.size(); ++site) {
       const JamLabel& label = labels[site][(ms - kWarmUpMs) / kAskEveryMs];
       const bool is_lookalike = sites[site].kind < check::Site::kLights;
-      const float chance = std::min(chance_of_keeping(label) * (is_lookalike || label.least_s > 0 ? 6 : 4), 1.F);
+      const float chance = chance_of_keeping(label) * (is_lookalike || label.least_s > 0 ? 4 : 2);
       if (!random.chance(chance)) continue;
-      const std::vector<Question> questions = asked.on(map, sites[site].stretch);
-      if (questions.empty()) continue;
-      out.add({.label = label,
-               .answer_s = answer_s(engine, sites[site].stretch),
-               .weight = 2 / chance,
-               .site_kind = static_cast<float>(sites[site].kind)},
-              questions);
+      SumsExample example{.label = label, .weight = 2 / chance, .site_kind = static_cast<float>(sites[site].kind)};
+      const std::vector<Question> questions = asked.on(sites[site].stretch, example);
+      if (!questions.empty()) out.add(example, questions);
     }
   }
 }
@@ -204,7 +206,7 @@ int save_examples(const SumsOptions& options) {
 
 int score_recording(const SumsOptions& options) {
   check::ScoreOptions settings = options.score;
-  settings.judge_jams = options.model.judge();
+  settings.jam_estimator = options.estimator.maker();
   fmt::print("{}\n", net::to_json(check::score(map::Map::open(options.map), settings)));
   return cli::kExitOk;
 }
@@ -224,12 +226,12 @@ void add_example_options(CLI::App& app, SumsOptions& options) {
 
 void add_score_options(CLI::App& app, SumsOptions& options) {
   add_replay_options(app, options)->required();
-  options.model.add_to(app);
+  options.estimator.add_to(app);
 }
 
-const cli::Command kSumsExamples{"sums-examples", "Save examples for fitting the model of young jams",
+const cli::Command kSumsExamples{"sums-examples", "Save examples for fitting the estimator of experiments/jam_sums",
                                  add_example_options, save_examples};
-const cli::Command kSumsScore{"sums-score", "Score the estimate on a recording, as JSON", add_score_options,
+const cli::Command kSumsScore{"sums-score", "Score either estimator of jams on a recording, as JSON", add_score_options,
                               score_recording};
 
 }  // namespace

@@ -1,6 +1,6 @@
 # Jams from sums
 
-**The sums are served from 0.11.1,** in a smaller form that keeps no state. [That design](#the-sums-that-are-served) and its figures are at the end. The first design comes first, and release 0.11.0 (03246728) has its code in `experiments/jam_sums`.
+**The sums are not served.** The first design is in `experiments/jam_sums`. [A second](#the-second-design), which keeps no state, is `experiments/young_jams.patch`, and [failed one condition](#why-it-is-not-served).
 
 ## The problem
 
@@ -100,7 +100,7 @@ These are from `kestrel_bench jam-families --worlds 100`. The sums were fitted o
 | Shown: `long-waves`, `sparse-fixes`, `moved-100-200-m` | 84%, 81%, 28% | 100%, 100%, 78% |
 | Overstated: `kerb-stops`, `tunnel-garage`, `new-owners-rank` | 0.3%, 0.1%, 3.2% | 1.2%, 1.7%, 4.5% |
 
-## The sums that are served
+## The second design
 
 They were to ship if, on a city that nothing was fitted on, at least 94% of jams show in time and false jams stay under 0.25%. Most blocked tunnels had to show, and trips had to be no worse in SUMO or with real cabs.
 A probe's whole CPU could grow by a tenth, and the rules on fixes and old queues and the earlier cases had to hold.
@@ -224,6 +224,12 @@ The share of false jams depends on the mix of worlds. Those seven recordings tog
 | Error of trips | 14.25% | 14.51% | 14.37% |
 | Jammed segments that a summary loses, and invents | 10.7%, 14.2% | 18.9%, 19.8% | 18.0%, 19.1% |
 | Planted ones that it loses | 70 | 77 | 77 |
+
+### Why it is not served
+
+It was merged, and taken out again twenty minutes later. One condition was that trips be no worse, simulated or real. In Kestrel's own simulator, whose fleet is as dense as the brief's, the median error of times to a pickup rose from 3.86% to 4.04%.
+There it also tripled the segments that are twice too slow, for 7% more of the truly jammed ones, and a takeover lost and invented far more jams. Malta had helped to choose its rules, so it was not wholly unseen, and both margins there were thin.
+Against that stand two points of jams shown in time. It also takes 7% more of a probe's instructions on machines whose cores limit every recovery. The proof for tunnels does not depend on it, and is served.
 
 ### What is left
 

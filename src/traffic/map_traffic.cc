@@ -4,8 +4,8 @@
 
 namespace kestrel::traffic {
 
-MapTraffic::MapTraffic(const map::Map& map, const OnMatch& on_match, const JudgeJams& judge_jams)
-    : map_(map), on_match_(on_match), judge_jams_(judge_jams) {
+MapTraffic::MapTraffic(const map::Map& map, const OnMatch& on_match, const MakeJamEstimator& jam_estimator)
+    : map_(map), on_match_(on_match), jam_estimator_(jam_estimator) {
   for (const RegionId region : map.regions()) {
     regions_.push_back(new_region(region));
     steady_.emplace_back(map, region);
@@ -16,7 +16,7 @@ RegionTraffic MapTraffic::new_region(RegionId region) const {
   // Regions differ in size, so each may use more than its even share of the threads.
   const int cores = tbb::this_task_arena::max_concurrency();
   const int threads = std::clamp<int>(4 * cores / static_cast<int>(map_.regions().size()), 1, cores);
-  RegionTraffic::Options options{.threads = threads, .judge_jams = judge_jams_};
+  RegionTraffic::Options options{.threads = threads, .jam_estimator = jam_estimator_};
   if (on_match_) options.on_match = std::bind_front(on_match_, region);
   return {map_, region, options};
 }

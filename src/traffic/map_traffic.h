@@ -16,7 +16,7 @@ class MapTraffic {
   // It may be null.
   using OnMatch = std::function<void(RegionId, const Match&)>;
 
-  MapTraffic(const map::Map& map, const OnMatch& on_match, const JudgeJams& judge_jams = nullptr);
+  MapTraffic(const map::Map& map, const OnMatch& on_match, const MakeJamEstimator& jam_estimator = nullptr);
 
   // Rounds the fixes as the store would, gives each to the regions near it, and advances all regions to `now_unix_ms`.
   // Their times must lie within kPackedTimeRangeMs of that.
@@ -41,7 +41,7 @@ class MapTraffic {
 
   const map::Map& map_;
   OnMatch on_match_;
-  JudgeJams judge_jams_;
+  MakeJamEstimator jam_estimator_;
   IdVector<RegionId, RegionTraffic> regions_;
   IdVector<RegionId, SteadySpeeds> steady_;
   int64_t now_unix_ms_ = 0;

@@ -7,9 +7,9 @@
 #include "map/geometry.h"
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
+#include "traffic/estimate/jam_estimator.h"
 #include "traffic/estimate/jam_floor.h"
 #include "traffic/estimate/jams.h"
-#include "traffic/estimate/sums/young_jams.h"
 #include "traffic/lesson_book.h"
 #include "traffic/match/drivers.h"
 
@@ -177,6 +177,9 @@ class RegionTraffic::Parts {
     const auto make_jams = [this] { jams_ = std::make_unique<Jams>(map_, region_); };
     threads_.share(segments_.size() * kNsPerSegment, {make_drivers, make_jams});
     floor_.emplace(map_, jams_->corridors());
+    if (!options_.jam_estimator) return;
+    other_jams_ = options_.jam_estimator(map_, jams_->corridors());
+    for (Shard& shard : drivers_->shards()) shard.output().legs.emplace();
   }
 
   std::vector<Vanished> silent_cars() const {
@@ -189,6 +192,7 @@ class RegionTraffic::Parts {
     jams_->add(drivers_->review_silence(now().stamp));
     places_.note_late_queues(jams_->late_queues());
     std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_, given);
+    if (other_jams_) jammed.clear();
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {
       return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
     });
@@ -197,16 +201,14 @@ class RegionTraffic::Parts {
       if (jam.is_deep && !places_.is_starved(held_jams_.square_of(jam.index))) flow_.forget(jam.index);
     }
     Estimate estimate = flow_.estimate(places_);
+    if (other_jams_) jammed = other_jams_->find(estimate, jams_->now());
     for (Jams::Jammed& jam : jammed) {
       jam.flow_evidence = estimate.evidence[jam.index];
       slow_down(jam, estimate);
     }
     held_jams_.note_renaming(to_ms(now().stamp - renamed_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
-    const auto may_be_old = std::bind_front(&Places::may_be_old, &places_);
-    floor_->apply(jams_->now(), may_be_old, estimate);
-    raise_young_jams({map_, jams_->corridors(), jams_->spells(), places_, floor_->losing(jams_->now(), may_be_old)},
-                     options_.judge_jams, estimate);
+    floor_->apply(jams_->now(), std::bind_front(&Places::may_be_old, &places_), estimate);
     return estimate;
   }
 
@@ -315,6 +317,7 @@ class RegionTraffic::Parts {
     counts_.unmatched += output.counts.unmatched;
     counts_.stale += output.counts.stale;
     output.counts = {};
+    if (other_jams_) other_jams_->add(drivers_->graph(), std::exchange(*output.legs, {}), jams_->now());
     output.observations.clear();
     output.matches.clear();
   }
@@ -328,6 +331,7 @@ class RegionTraffic::Parts {
   std::unique_ptr<Drivers> drivers_;
   std::unique_ptr<Jams> jams_;
   std::optional<JamFloor> floor_;
+  std::unique_ptr<JamEstimator> other_jams_;
   Places places_;
   HeardTimes heard_;
   Flow flow_;

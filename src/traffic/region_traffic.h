@@ -96,9 +96,10 @@ struct Counts {
   uint64_t tracks = 0;
 };
 
-struct JamQuestion;
-// Sets the delay of each question. Regions may call it at once.
-using JudgeJams = std::function<void(std::span<JamQuestion>)>;
+class Corridors;
+class JamEstimator;
+// The result may borrow both arguments.
+using MakeJamEstimator = std::function<std::unique_ptr<JamEstimator>(const map::Map&, const Corridors&)>;
 
 // Use from one thread at a time.
 class RegionTraffic {
@@ -111,9 +112,9 @@ class RegionTraffic {
     UsualSettings usual;
     // Threads explains this option.
     bool plain_threads = false;
-    // Stands in for the model of young jams. It is unset in nodes. Set it to fit that model, or to score other weights.
+    // Tries another estimator of jams. It is unset in nodes, as none has beaten the served one. Set it to score one.
     // See journal/jam-sums.md.
-    JudgeJams judge_jams;
+    MakeJamEstimator jam_estimator;
   };
 
   // Starts at free flow. Keeps a copy of `map`. It takes little memory until it hears of a driver.

@@ -44,14 +44,7 @@ Scene::Scene(std::string_view drawing, const test::TownOptions& options, int thr
 }
 
 RegionTraffic Scene::make_traffic() {
-  return {town_.map(),
-          RegionId{0},
-          {.threads = threads_, .on_match = [this](const Match& match) { judge(match); }, .judge_jams = judge_jams_}};
-}
-
-void Scene::judge_jams_by(JudgeJams judge) {
-  judge_jams_ = std::move(judge);
-  traffic_ = make_traffic();
+  return {town_.map(), RegionId{0}, {.threads = threads_, .on_match = [this](const Match& match) { judge(match); }}};
 }
 
 void Scene::add(const Car& car) {

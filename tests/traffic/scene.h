@@ -44,9 +44,6 @@ class Scene {
   // Follows region 0, which is the whole town unless the options say otherwise.
   explicit Scene(std::string_view drawing, const test::TownOptions& options = {}, int threads = 1);
 
-  // Replaces the model of young jams. Call it before the scene runs.
-  void judge_jams_by(JudgeJams judge);
-
   void add(const Car& car);
   // `count` such cars, one every `gap_s`.
   void add_stream(Car car, int count, double gap_s);
@@ -91,7 +88,6 @@ class Scene {
 
   test::Town town_;
   int threads_;
-  JudgeJams judge_jams_;
   RegionTraffic traffic_;
   Random random_{1};
   DriverHash drivers_ = 1000;

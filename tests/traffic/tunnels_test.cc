@@ -84,7 +84,7 @@ void repeat_places(Tunnel& tunnel, double gps_ends_m, const std::function<bool(D
   std::map<DriverHash, Coordinate> held;
   for (auto& [at_s, fix] : tunnel.uploads()) {
     const double at_m = plane.to_metres(fix.place).east;
-    if (stands(fix.driver, at_s) || (at_m > gps_ends_m && at_m < 1200))
+    if (stands(fix.driver, at_s) || (at_m > gps_ends_m && at_m < plane.to_metres(tunnel.town().place('G')).east))
       fix.place = held.try_emplace(fix.driver, fix.place).first->second;
   }
 }
@@ -128,6 +128,16 @@ TEST(Tunnels, ButNotWhereTheyKeepTheirGpsOnlyForPartOfTheWay) {
     repeat_places(tunnel, gps_ends_m, [](DriverHash, double) { return false; });
     EXPECT_LT(tunnel.delays(5, 600).most_s, 30) << gps_ends_m;
   }
+}
+
+TEST(Tunnels, NorWhereTheyLoseItInSlowTraffic) {
+  const auto delay_s = [](double gps_ends_m) {
+    Tunnel tunnel{kMain, {.block_m = 750, .has_tunnel = true}};
+    tunnel.drive_every(10, tunnel.queue(2900, 1600, 7), 0, 900, {.has_sensors = false});
+    repeat_places(tunnel, gps_ends_m, [](DriverHash, double) { return false; });
+    return tunnel.delays(700, 900).most_s;
+  };
+  test::expect_known_bug("slow-phones-without-gps-jam-tunnel", delay_s(3180) < delay_s(3000) + 30);
 }
 
 TEST(Tunnels, OneThatIsBlockedShowsThoughEachCarsLastFixIsSentAgain) {

@@ -181,18 +181,6 @@ void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_
   }
 }
 
-std::vector<LosingCar> JamFloor::losing(int32_t now, const std::function<bool(int64_t age_s)>& may_be_old) const {
-  std::vector<LosingCar> all;
-  for (const Car& car : cars_) {
-    if (car.index == Corridors::kEnd || car.lost_s <= 0 || car.lost_s > kFloorMostLostS) continue;
-    if (has_driven_off(car, now) || may_be_old(now - car.heard)) continue;
-    const float kerb_m = map_.drives_on_left(segments_[car.index]) ? car.left_m : -car.left_m;
-    all.push_back({car.driver, car.index, car.lost_s, kerb_m, car.passed >= now - kFloorPassedS,
-                   std::max(car.passed, car.perhaps_passed) >= now - kFloorPassedS, car.heard > car.last_slow});
-  }
-  return all;
-}
-
 bool JamFloor::is_aside(const Passage& passage) const {
   const auto cars = std::ranges::equal_range(aside_, passage.driver, {}, &std::pair<DriverTag, uint32_t>::first);
   return !cars.empty() && segments_.contains(passage.segment) &&

@@ -14,19 +14,6 @@
 
 namespace kestrel::traffic {
 
-// A car that has lost time over its last 200 m, at the place where it was last slow.
-struct LosingCar {
-  uint32_t driver = 0;
-  uint32_t index = 0;
-  float lost_s = 0;
-  // How far from the road's line towards the kerb its fixes lie, on whichever side cars keep to.
-  float kerb_m = 0;
-  // Whether a probe has driven freely past it. At a junction, that may have been on another road.
-  bool was_passed = false;
-  bool may_be_passed = false;
-  bool is_driving = false;
-};
-
 // Keeps the guarantee of docs/promises.md, whatever the estimator of jams has made of the same probes: where three
 // drivers on 200 m of road have each lost 90 s, and nobody has driven freely past them, the road has 60 s of delay.
 // That road is any way that a car can drive, whatever turns it takes.
@@ -50,9 +37,6 @@ class JamFloor {
   // Slows the estimate's segments as far as the guarantee needs, and marks them as jammed. A car whose last fix of that
   // age `may_be_old` does not count, as no answer would be marked for it.
   void apply(int32_t now, const std::function<bool(int64_t age_s)>& may_be_old, Estimate& estimate);
-
-  // The cars as of the last `apply`, without those that it leaves out for their age.
-  std::vector<LosingCar> losing(int32_t now, const std::function<bool(int64_t age_s)>& may_be_old) const;
 
   // Whether the last `apply` found its driver at a kerb or a rank there, so that it says nothing of the road's speed.
   // This may run while observations are added.

@@ -50,7 +50,6 @@ class Jams {
   int32_t now() const { return spells_.now(); }
   std::set<Square> late_queues() const { return spells_.late_queues(); }
   const Corridors& corridors() const { return corridors_; }
-  const Spells& spells() const { return spells_; }
 
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);

@@ -40,4 +40,11 @@ struct Leg : match::Move {
   bool is_off_road = false;
 };
 
+struct DriverLeg {
+  uint32_t driver = 0;
+  // Whether its car has ever been seen to drive.
+  bool has_driven = false;
+  Leg leg;
+};
+
 }  // namespace kestrel::traffic

@@ -510,6 +510,7 @@ void Matcher::report(Track& track, const Leg& leg, Use use) {
   track.headway.add(leg);
   if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();
   track.meter.add(graph_, leg, track.holds, out.passages);
+  if (output_.legs) output_.legs->push_back({static_cast<uint32_t>(track.driver), track.holds.has_driven(), leg});
   if (use != Use::kTracksOnly) return;
   unused_.clear();
   track.holds.owe_getaway();

@@ -89,6 +89,8 @@ class Matcher {
     Observations observations;
     std::vector<Match> matches;
     Counts counts;
+    // They are listed only once the caller has put a list here.
+    std::optional<std::vector<DriverLeg>> legs;
   };
 
   Matcher(const PieceGraph& graph, bool lists_matches)

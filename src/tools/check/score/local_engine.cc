@@ -35,8 +35,8 @@ std::optional<traffic::Fix> stored_fix(const sim::Upload& upload, int64_t receiv
 }
 
 LocalEngine::LocalEngine(const map::Map& map, Solver& solver, const traffic::MapTraffic::OnMatch& on_match,
-                         const traffic::JudgeJams& judge_jams)
-    : map_(map), solver_(solver), traffic_(map, on_match, judge_jams), published_(traffic_.weights()) {}
+                         const traffic::MakeJamEstimator& jam_estimator)
+    : map_(map), solver_(solver), traffic_(map, on_match, jam_estimator), published_(traffic_.weights()) {}
 
 int64_t LocalEngine::start() { return kStartMs; }
 

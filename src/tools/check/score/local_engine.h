@@ -19,7 +19,7 @@ class LocalEngine final : public Engine {
   // Borrows the map and the solver.
   LocalEngine(
       const map::Map& map, Solver& solver, const traffic::MapTraffic::OnMatch& on_match = [](RegionId, const auto&) {},
-      const traffic::JudgeJams& judge_jams = nullptr);
+      const traffic::MakeJamEstimator& jam_estimator = nullptr);
 
   // From now on every region loses its owner every 100 s, and publishes again 15 s later, having started from its seal.
   void keep_losing_owners() { loses_owners_ = true; }

@@ -173,7 +173,7 @@ pb::Score score_recording(const map::Map& map, const ScoreOptions& options) {
   const sim::Recording recording{map, options.recording};
   const sim::Places places{map};
   Solver solver{map};
-  LocalEngine engine{map, solver, nullptr, options.judge_jams};
+  LocalEngine engine{map, solver, nullptr, options.jam_estimator};
   if (options.lose_nodes) engine.keep_losing_owners();
   const int64_t start_ms = engine.start();
   sim::RecordedFleet fleet{places, recording, options.probe_share, options.seed, start_ms, options.population.quirks};

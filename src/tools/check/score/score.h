@@ -27,7 +27,7 @@ struct ScoreOptions {
   // This share of a recording's cars sends probes.
   double probe_share = 0.1;
   // For a recording only: as in RegionTraffic::Options.
-  traffic::JudgeJams judge_jams;
+  traffic::MakeJamEstimator jam_estimator;
 };
 
 pb::Score score(const map::Map& map, const ScoreOptions& options);
