@@ -98,6 +98,12 @@ untuned study that came before this code.
 | [The fourth stage](fourth-stage.md), [its promises](last-promises-of-0.11.md), [the old cases](old-cases.md) | What the release meets and misses, and its last checks |
 | [The first stage of 0.11.1](first-stage-of-0.11.1.md), [its changed tests](changed-tests-of-0.11.1.md) | What was fixed, what the fixes broke and cost, and what is left |
 | [The second stage of 0.11.1](second-stage-of-0.11.1.md) | The targets for speed, the releases timed in turn, and what the work broke |
+| [The third stage of 0.11.1](third-stage-of-0.11.1.md) | What testers and the run at the brief's size found, what the fixes cost, and what is left |
+| [A slow node is not a dead one](slow-is-not-dead.md) | Why a late owner keeps its work, and how regions change hands on busy machines |
+| [Ending a switch](ending-a-switch.md) | Which seals a map switch makes, and why overrides no longer hold it up |
+| [An owner's memory](owners-memory.md) | Where the memory of traffic and ingest nodes goes, and the CPU lost since 0.11.0 |
+| [Random keys](random-keys.md) | Keys for hints, drivers' hashes and checkpoints that do not follow from the secret |
+| [An HAProxy that is out of CPU](haproxy-out-of-cpu.md) | Seven ways to refuse early, and the one that is shipped |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

@@ -437,3 +437,50 @@ No map switch was run. These disks hold one such map, and the time for a smaller
 
 **The question:** does a cluster of the sizing table's machines keep each promise at the brief's own size, through its three failures and the routine faults? That size has not run on separate machines for three releases.
 One machine of 32 cores cannot answer it: the table asks for 88 cores and 352 GiB, and the callers need about 30 cores more. The smallest cluster for it has those eleven machines, four for callers, one for the drivers and the checker, and one for the operator's commands.
+
+**It keeps every promise on data and on answers, and refuses no push but in the power cut. It misses three on time:** the 20 s after a power cut, the 10 s for an override, and no failed call in a map switch.
+The program was f56f0835, which has this stage's changes to takeovers, memory and switches, but not its keys, its feeds or the last fixes. It is one run, and took about 85 core-hours.
+
+`bench/mission steady --via mixed` sent 145,200 calls a second from 1,000 stock clients that avoid unready nodes and retry twice, and 1.48 M probes. The map had 61 M segments in 38 regions, and the next one 2% of its ways changed.
+A further script set a speed override every 15 s, timed it into answers, and checked that all earlier ones were still listed. That kept the period at 5 s throughout. Snapshots were limited to 2 GiB, as these disks are small, so the promise of 15 minutes for exports was not judged.
+
+| Seconds | Event | Matching calls that failed | Their median; p99; worst p99, ms | Trips and routes that failed | Longest to a snapshot, s | Overrides over 10 s |
+|---|---|---|---|---|---|---|
+| 0 to 40 | The whole load meets a cold cluster | 1.6% | 12; 70; over 1% failed | 2.6% | 23 | 1 of 2 |
+| to 130 | Calm, with a jam | 111 of 467,980 | 6.0; 41; 302 | 0.07% | 15 | 1 of 6 |
+| to 200 | The hot downtown moves | 26 of 364,493 | 5.3; 43; 149 | 374 | 17 | 1 of 5 |
+| to 300 | 5 M probes in 2 s | None of 519,751 | 4.7; 41; 75 | None | 24 | 0 of 7 |
+| to 420 | Again, and their owner is killed | 6 of 623,480 | 5.1; 58; 92 | 150 | 27 | 0 of 8 |
+| to 570 | A zone is cut off for 100 s | 83 of 778,896 | 3.7; 25; 96 | 0.015% | 25 | 0 of 3 |
+| to 1,050 | Every node restarts, the query nodes beside the others | 680 of 2,498,446 | 4.9; 41; over 1% failed | 0.055% | 36 | 5 of 32 |
+| to 1,100 | All eleven lose power and their unsynced writes | 32% | | 32% | 51 | 0 of 2 |
+| to 1,150 | Calm | None of 260,110 | 4.7; 32; 38 | None | 17 | 0 of 4 |
+| to 1,330 | The next map is staged | 3,777 of 936,080 | 5.4; 49; over 1% failed | 0.67% | 20 | 4 of 12 |
+| to 1,450 | The switch runs | 2 of 623,583 | 6.6; 43; 141 | 556 | 36 | 5 of 8 |
+| to 1,470 | **The new map comes into service** | **1.1%** | 7.9; over 1% failed | **9.3%** | 25 | 1 of 1 |
+| to 1,620 | Calm | None of 779,677 | 5.5; 47; 89 | 41 | 21 | 3 of 10 |
+
+| Promise | Verdict |
+|---|---|
+| Exact under the named snapshot | Held for 5,972 sampled calls, and for 203 more under the new map. The checker had not finished its sample when the cluster was given back, and did not say how many it had passed over |
+| Never an older snapshot | No client saw one |
+| A batch is durable, and in a snapshot within 120 s | Held for 15,406 sampled batches, in 51 s at most |
+| A jam shows within two minutes | The one planted jam showed after 50 s |
+| An override is durable | All 101 stayed listed, also through the power cut and the switch. Two that were sent to a node of the lost zone were not confirmed |
+| An override shows within 10 s | **Broken for 21 of 101.** The median was 8.6 s, and the slowest 14.1 |
+| Recovered 20 s after a power cut | Six query nodes were ready in 15 s, one in 25 and one in 42. Pushes succeeded within 20 s. **Answers were degraded for over 30 s,** and none after 41 |
+| No call fails in a map switch | **[Broken](bugs/first-calls-under-new-map-fail.md)** as the new map came into service |
+| No call fails in calm, a restart or a lost zone | Not shown. Most failures came in a few windows in which the callers themselves ran 60 to 330 ms late, and the hosts took up to 7 of a query machine's 8 cores. About 2,800 calls failed as the zone came back, and 300 as it went |
+
+About one matching call in 100,000 was degraded in calm, and single ones had ages of many minutes. Those are probably places with few drivers, which was not checked.
+
+| In calm | Measured | The limit |
+|---|---|---|
+| A matching call: median; p99 | 5; 41 ms | A bare round trip's p99 was 10 to 30 ms |
+| Query cores, of 64 | 20 to 24 | |
+| Traffic cores, of 24 | 7 to 9, and 16 to 18 in the switch | |
+| A traffic node's own memory | 12 to 14 GB after three minutes, 16 to 17 at the end, and 21 to 24 at its peak | 32 GB for the machine |
+| An ingest node's | 1.6 GB, then 1.8 to 2.0, and 3.8 at its peak | |
+
+All 38 regions had followers in calm. An ingest node was ready 4 to 6 s after a restart, and a traffic node stopped in 13 to 20 s.
+Each restarted traffic node waited its full 100 s to be ready, though the first had its share after about 45. It also waits until no region is behind, and the largest regions' seals were late every few rounds, which is the likely cause. The phases of calls and of snapshots were not recorded this time.

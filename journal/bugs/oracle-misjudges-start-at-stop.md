@@ -16,7 +16,7 @@ Status: fixed. Found by CI, which refused the second stage's work for it. The fa
 | Matrices round closed roads | 48,960 | 2 | A pickup just inside a closed one-way street is met at its mouth, even past a nearer open road |
 
 **Fix.** The oracle has those four rules, each as the manual words it. It is stricter in one way: a waypoint before the junction must be on a way that leads straight on into the driver's, where any segment of the driver's road had passed.
-After that, 1 of 72,678 points of near routes was called wrong, whose waypoint had been moved, and the oracle now follows that move. None was of 57,600 round closed roads, nor of 160,480 in the sampler's own mix.
+After that, 1 of 72,678 points of near routes was called wrong, whose waypoint had been moved, and the oracle now follows that move. None was of 57,600 round closed roads, nor of 160,480 in the sampler's own mix. A longer run found one pickup at a mouth whose road tied with an open one, which the oracle now allows.
 
 The second of those rules was [a bug of the product](t-clients-driver-at-junction-stop-circles-first.md), and is gone from both.
 

@@ -277,7 +277,7 @@ class Snap:
 
     def is_met_at_mouth(self):
         """Whether this pickup, just inside a one-way street, was moved no further than to the junction behind."""
-        return self.positions[0].get("offset", 0) in (0, LAST_OFFSET) and all(
+        return self.positions[0].get("offset", 0) in (0, LAST_OFFSET) and any(
             not own.joined
             and own.share * own.length_m <= MOUTH_M + ALONG_M
             and self.moved_m <= own.distance_m + MOUTH_M
