@@ -282,6 +282,28 @@ TEST(Progress, LateFixesMoveNobodyAndAClockThatIsPutBackIsFollowed) {
   for (int fix = 22; fix <= 25; ++fix) EXPECT_NEAR(metres_driven(fix, fix - 900), 40 * fix, 2);
 }
 
+TEST(Progress, ALateFixMovesNobodyOnANewRoute) {
+  const test::Town town{"A---------B---------C---------D---------E"};
+  Closures open{town.map(), {}};
+  const Plane street{client::place_of(point_on(town.map(), town.position("BC", 0.5), true))};
+  // The argument counts steps of 4 s and 40 m from where the route is asked for.
+  const auto fix = [&](int step) {
+    v1::Point position;
+    client::write_fix({kSetsOffMs + int64_t{4000} * step, street.to_coordinate({40.0 * step, 0}), 90, 10, 5}, position);
+    return position;
+  };
+  const v1::RouteRequest asked = asking_for({fix(0), point_on(town.map(), town.position("DE", 0.9), true)});
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  client::Journey journey = journey_on(town.map(), asked, route);
+  for (const int step : {-5, -4, 1}) {
+    const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(fix(step))));
+    journey.take(reply);
+    EXPECT_EQ(reply.current().problem(), "") << step;
+    EXPECT_FALSE(reply.change_route()) << step;
+    EXPECT_NEAR(reply.best().distance_m(), route.distance_m() - 40 * std::max(step, 0), 2) << step;
+  }
+}
+
 TEST(Progress, AStrayThatIsSentThreeTimesIsWhereTheCarStands) {
   const test::Town town{"A---------------------------------------B"};
   Closures open{town.map(), {}};

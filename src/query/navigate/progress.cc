@@ -108,7 +108,7 @@ class Follower {
   // Returns whether the position is from before the token's fix, and so says nothing of where the driver is now.
   bool note_if_late(const RouteLine& line, const RouteFilter::State& state) {
     const int64_t fix_ms = fixes_.back().unix_ms, noted_ms = remembered_->token.late_unix_ms();
-    if (!has_level_4() || !state.is_followed || fixes_.size() > 1 || position_.unix_ms() <= 0 || fix_ms == 0 ||
+    if (!has_level_4() || fixes_.size() > 1 || position_.unix_ms() <= 0 || fix_ms == 0 ||
         fix_ms >= last_fix_->unix_ms || repeats_last_fix_)
       return false;
     const int64_t first_ms = noted_ms > 0 ? std::min(noted_ms, fix_ms) : fix_ms;
