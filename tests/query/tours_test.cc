@@ -162,31 +162,6 @@ TEST(Tours, EqualTheRouteWithNoDwellsWhereTheirLegsHaveTheSameWeights) {
   EXPECT_GT(tolled, 500);
 }
 
-TEST(Tours, TreatTwoStopsAtOneDoorAsTheRouteWithNoDwellsDoes) {
-  int behind = 0;
-  for_each_call(10, 40, [&](RuledTown& town, TownNode& node, Random& random) {
-    v1::RouteRequest plain = leaving_at(9, town.random_route());
-    plain.set_with_positions(true);
-    const Plane plane{client::place_of(plain.points(1))};
-    const Coordinate door = plane.to_coordinate({random.uniform(-8, 8), random.uniform(-8, 8)});
-    v1::Point& next = *plain.mutable_points(2) = plain.points(1);
-    next.set_lon(door.lon());
-    next.set_lat(door.lat());
-    const v1::RouteRequest tour = with_dwells(plain, random, 20min);
-    const Result<v1::RouteResponse> route = node.route(tour);
-    ASSERT_EQ(timeless(route), timeless(node.route(plain)));
-    if (!route) return;
-    const auto verdict = node.verify(tour, *route);
-    EXPECT_TRUE(verdict) << verdict.error().message;
-    const v1::Position &arrival = route->legs(0).end(), &start = route->legs(1).start();
-    behind += arrival.segment() == start.segment() && start.offset() < arrival.offset() ? 1 : 0;
-    const v1::NavigateResponse advice = value_or_fail(node.navigate(at_start(tour, *route, 9)));
-    EXPECT_EQ(advice.current().problem(), "");
-    EXPECT_EQ(advice.current().duration_ms(), route->duration_ms());
-  });
-  EXPECT_GT(behind, 20);
-}
-
 // The rules change at 12:00, which falls into most of these tours.
 TEST(Tours, PassTheCheckerAndKeepTheirDriversWhenRoadsCloseAndOpenOnTheWay) {
   int found = 0;

@@ -88,9 +88,4 @@ std::optional<Position> end_just_behind(const Map& map, const MapBarriers& barri
   return std::nullopt;
 }
 
-bool is_at_same_door(const Map& map, SegmentId id, uint16_t stop, uint16_t point) {
-  constexpr uint32_t kSameDoorCm = 1200;
-  return point < stop && cm_between(map, id, point, stop) <= kSameDoorCm;
-}
-
 }  // namespace kestrel::map

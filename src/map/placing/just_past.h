@@ -1,7 +1,7 @@
 // A fix errs, so a driver who is at a stop often seems to be just past it. Such a driver must not be sent round the
 // block. How far counts as just past is the pin's leeway. All of this holds from version 7 of placing on.
 //
-// The functions read the roads only of a car and a place that are near each other, or that barriers touch.
+// Both functions read the roads only of a car and a place that are near each other, or that barriers touch.
 #pragma once
 
 #include <optional>
@@ -22,9 +22,5 @@ bool start_at_stop(const Map& map, const MapBarriers& barriers, const Pin& car, 
 // there is no quicker to any place that the car is not just past.
 std::optional<Position> end_just_behind(const Map& map, const MapBarriers& barriers, const Pin& car, const Snap& end,
                                         const Snap& start);
-
-// Two pins at one door lie some metres apart. So a car that leaves a stop has reached a point that lies this little
-// behind it. Both offsets are on the segment, of which it reads only the record.
-bool is_at_same_door(const Map& map, SegmentId id, uint16_t stop, uint16_t point);
 
 }  // namespace kestrel::map

@@ -16,8 +16,7 @@ constexpr size_t kMostSentLegs = 16;
 }  // namespace
 
 std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers,
-                                     std::span<const map::Snap> targets, Side& sources) {
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources) {
   ShortList<CallPoints, kUsualErrands> points;
   ShortList<uint32_t, kUsualErrands> busy;
   for (int source = 0; source < request.sources_size(); ++source) {
@@ -51,20 +50,15 @@ std::unique_ptr<Errands> Errands::of(const overlay::Costs& costs, const v1::Matr
     Errand& errand = all->errands_[i];
     errand.stops = {all->stops_.data() + first_stops[i], first_stops[i + 1] - first_stops[i]};
     errand.ways = {all->ways_.data() + first_stops[i], errand.stops.size()};
-    all->add_rows(errand, targets, sources);
+    all->add_rows(errand, sources);
   }
   return all;
 }
 
-void Errands::add_rows(Errand& errand, std::span<const map::Snap> targets, Side& sources) const {
+void Errands::add_rows(Errand& errand, Side& sources) const {
   errand.first_row = sources.point_count();
   for (const Stop& stop : errand.stops) {
-    if (std::cmp_not_equal(stop.point + 1, errand.points)) continue;
-    for (size_t column = 0; column < targets.size() && rule_.version >= 7; ++column) {
-      if (reached_behind(map_, stop, targets[column]))
-        errand.reached.push_back(sources.point_count() * targets.size() + column);
-    }
-    stop.add_to(map_, sources);
+    if (std::cmp_equal(stop.point + 1, errand.points)) stop.add_to(map_, sources);
   }
   errand.exits = sources.point_count() - errand.first_row;
 }
@@ -98,8 +92,8 @@ void Errands::add_legs(const overlay::Costs& costs, Errand& errand) const {
 void Errands::plan_legs(const overlay::Costs& costs, bool measures) {
   measures_ = measures;
   for (Errand& errand : errands_) {
-    errand.is_drop_off = request_.targets_size() == 1 && errand.points == 1 && errand.reached.empty() &&
-                         errand.drop_off().is_plain(costs) && errand.drop_off().is_held(costs);
+    errand.is_drop_off = request_.targets_size() == 1 && errand.points == 1 && errand.drop_off().is_plain(costs) &&
+                         errand.drop_off().is_held(costs);
     if (!errand.is_drop_off) add_legs(costs, errand);
   }
 }
@@ -202,7 +196,7 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
   const Way at_driver{Arrival{}};
   size_t first_to = 0;
   for (PairTimes& legs : errand.legs) {
-    overlay::Matrix matrix = legs.take(places, passed);
+    const overlay::Matrix matrix = legs.take(places, passed);
     std::ranges::copy(matrix.regions, std::back_inserter(whole.regions));
     const size_t columns = legs.targets.point_count();
     for (size_t pair = 0; pair < matrix.times_ms.size(); ++pair) {
@@ -210,8 +204,6 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
       const bool is_first = &legs == &errand.legs.front();
       const bool is_later_pass = is_first && errand.has_row_a_stop && pair / columns == columns;
       if (is_first && errand.has_row_a_stop && !is_later_pass && pair / columns != to) continue;
-      if (!is_first && rule_.version >= 7 && reached_behind(map_, errand.stops[from], errand.stops[to]))
-        set_reached(pair, matrix);
       const Way& before = is_first ? at_driver : errand.ways[from];
       if (!before.arrival || matrix.times_ms[pair] == overlay::kNoPath) continue;
       const Arrival arrival = before.arrival->then(matrix.times_ms[pair], errand.stops[to].is_shut_in, is_later_pass);
@@ -225,7 +217,6 @@ void Errands::find_ways(Errand& errand, overlay::Matrix& whole, const snapshot::
 void Errands::fold_row(Errand& errand, overlay::Matrix& matrix) const {
   const size_t columns = request_.targets_size();
   const size_t exits = errand.exits;
-  for (const size_t pair : errand.reached) set_reached(pair, matrix);
   for (size_t column = 0; column < columns; ++column) {
     Way best;
     for (size_t exit = 0; exit < exits; ++exit) {

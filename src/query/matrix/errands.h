@@ -15,8 +15,7 @@ class Errands {
   // Null if no source has a `via`. It adds those further sources to `sources`, and starts each driver who is just past
   // its first stop at that stop.
   static std::unique_ptr<Errands> of(const overlay::Costs& costs, const v1::MatrixRequest& request,
-                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers,
-                                     std::span<const map::Snap> targets, Side& sources);
+                                     std::span<const map::Pin> pins, std::span<map::Snap> drivers, Side& sources);
   Errands(const map::Map& map, const v1::MatrixRequest& request, const map::SnapRule& rule)
       : map_(map), request_(request), rule_(rule) {}
 
@@ -65,8 +64,6 @@ class Errands {
     size_t exits = 0;
     // The first of the further sources, which are those stops.
     size_t first_row = 0;
-    // The pairs of those sources whose targets lie just behind them, and so are reached already.
-    std::vector<size_t> reached;
     // Whether it is a plain and held DropOff, and then what that has found.
     bool is_drop_off = false;
     std::optional<overlay::ChosenStop> best;
@@ -79,7 +76,7 @@ class Errands {
     ShortList<size_t, 2> chosen;
   };
 
-  void add_rows(Errand& errand, std::span<const map::Snap> targets, Side& sources) const;
+  void add_rows(Errand& errand, Side& sources) const;
   // Whether some position of the driver may not go to this first stop, as it is at another way to pass that point.
   bool is_made_earlier(const Errand& errand, const Stop& stop) const;
   // Whether a DropOff, which knows nothing of that, may have found its best from such a position.

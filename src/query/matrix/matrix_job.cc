@@ -71,8 +71,8 @@ MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snappe
       hints_(std::move(snapped.hints)),
       pairs_(costs.map(), source_snaps(), target_snaps()),
       places_(places),
-      errands_(Errands::of(costs, request, span_of(snapped.pins), {snaps_.data(), source_snaps().size()},
-                           target_snaps(), pairs_.sources)),
+      errands_(
+          Errands::of(costs, request, span_of(snapped.pins), {snaps_.data(), source_snaps().size()}, pairs_.sources)),
       measures_(request.with_distances() || should_measure()) {
   pairs_.start(costs, measures_);
   for (int source = 0; source < request.sources_size(); ++source) {
@@ -160,7 +160,10 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   matrix_ = pairs_.take(places_, passed_, errands_ ? errands_->sources() : std::span<const uint32_t>{});
   if (errands_) errands_->fold_into(matrix_, places_, passed_);
   if (!request_.with_distances()) matrix_.lengths_cm.clear();
-  for (const Reached& one : reached_) set_reached(one.pair, matrix_);
+  for (const Reached& one : reached_) {
+    matrix_.times_ms[one.pair] = 0;
+    if (!matrix_.lengths_cm.empty()) matrix_.lengths_cm[one.pair] = 0;
+  }
   Result<Response> response;
   const std::vector<uint32_t>& times_ms = matrix_.times_ms;
   response->mutable_durations_ms()->Resize(static_cast<int>(times_ms.size()), 0);

@@ -8,12 +8,6 @@ namespace kestrel::query {
 // The most that a path can be long, if it takes that time. Negative for kNoPath.
 double longest_m_in(uint32_t time_ms);
 
-// For a pair whose car is at its target already.
-inline void set_reached(size_t pair, overlay::Matrix& matrix) {
-  matrix.times_ms[pair] = 0;
-  if (!matrix.lengths_cm.empty()) matrix.lengths_cm[pair] = 0;
-}
-
 // The time, and perhaps the length, from each point of one side to each of another. Borrows the costs.
 class PairTimes {
  public:

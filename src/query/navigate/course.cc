@@ -7,7 +7,6 @@
 #include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
-#include "map/placing/just_past.h"
 #include "query/navigate/later_legs.h"
 #include "query/navigate/route_filter.h"
 
@@ -40,16 +39,6 @@ struct Ends {
 
 bool is_among(const map::Map& map, std::span<const map::Position> places, SegmentId segment, uint16_t offset) {
   return std::ranges::count(places, map::Position{map.original_of(segment), offset}) > 0;
-}
-
-// The leg to a point that lies just behind a stop starts at that point.
-bool leaves_from(const map::Map& map, std::span<const map::Position> stop, const map::Path& leg) {
-  const SegmentId first = map.original_of(leg.segments.front());
-  const bool is_empty = leg.segments.size() == 1 && leg.start_offset == leg.end_offset;
-  return std::ranges::any_of(stop, [&](map::Position at) {
-    return at.segment == first &&
-           (at.offset == leg.start_offset || (is_empty && map::is_at_same_door(map, first, at.offset, leg.end_offset)));
-  });
 }
 
 bool is_drivable(const map::Map& map, const map::Path& leg) {
@@ -95,7 +84,7 @@ std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token
     if (leads_as_asked(stops[stop], stops.size() - stop)) continue;
     const std::vector<map::Position> places = places_of_stop(ground.map, ground.barriers, stops[stop]);
     if (!is_among(ground.map, places, legs[leg].segments.back(), legs[leg].end_offset) ||
-        !leaves_from(ground.map, places, legs[leg + 1])) {
+        !is_among(ground.map, places, legs[leg + 1].segments.front(), legs[leg + 1].start_offset)) {
       return {};
     }
   }

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "closures/open_places.h"
-#include "map/placing/just_past.h"
 #include "map/placing/waypoints.h"
 
 namespace kestrel::query {
@@ -64,8 +63,7 @@ class Splitter {
     std::vector<map::Path> all;
     for (const Split* to = &end; to != nullptr && end.spared_ms >= 0; to = to->before) {
       const Split from = to->before != nullptr ? *to->before : Split{};
-      const uint16_t start = from.index + 1 == to->index ? std::min(from.departure, to->arrival) : from.departure;
-      all.push_back({route_.segments.subspan(from.index, to->index - from.index), start, to->arrival});
+      all.push_back({route_.segments.subspan(from.index, to->index - from.index), from.departure, to->arrival});
     }
     std::ranges::reverse(all);
     return all;
@@ -84,8 +82,7 @@ class Splitter {
     if (by_stop_.empty()) return {split.index, split.arrival, split.departure, is_doubtful ? 0 : own_ms + 1};
     for (const Split& from : by_stop_.back()) {
       const bool is_leg = from.index < split.index && breaks_[from.index] == breaks_[split.index - 1] &&
-                          (from.index + 1 < split.index || from.departure <= split.arrival ||
-                           map::is_at_same_door(map_, originals_[from.index], from.departure, split.arrival));
+                          (from.index + 1 < split.index || from.departure <= split.arrival);
       if (!is_leg || from.spared_ms < 0 || from.spared_ms + own_ms <= split.spared_ms) continue;
       split.spared_ms = from.spared_ms + own_ms;
       split.before = &from;

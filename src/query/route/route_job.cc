@@ -114,10 +114,7 @@ void RouteJob::add_legs_to(const Stop& to, size_t from, std::span<const Stop> ne
                      .is_later_pass = is_later_pass});
   };
   const Stop& own = stops_[from];
-  if (has_level_4_ && (from > 0 || follows_stop_)) {
-    if (const std::optional<map::Position> behind = reached_behind(map_, own, to))
-      return add({map_, {&*behind, 1}, own.snap.place, kLeaving}, false);
-  } else if (has_level_4_ && next.size() > 1) {
+  if (from == 0 && next.size() > 1 && has_level_4_ && !follows_stop_) {
     const map::Snap start = start_for(map_, own.departure, next, to);
     if (start.placed()) add({map_, {&start, 1}, kLeaving}, false);
     if (start.count < own.departure.count) add(side_of(own, kLeaving), true);

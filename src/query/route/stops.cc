@@ -4,7 +4,6 @@
 #include "map/geometry.h"
 #include "map/open_turns.h"
 #include "map/paging/pager.h"
-#include "map/placing/just_past.h"
 
 namespace kestrel::query {
 namespace {
@@ -39,19 +38,6 @@ Stop halt_on_leaving(const overlay::Costs& costs, Snapped& snapped, const MadeSt
   return own != now.end() ? *own : made.stop;
 }
 
-std::optional<map::Position> first_behind(const map::Map& map, const Stop& from, const map::Snap& next,
-                                          const auto& is_arrival) {
-  for (const map::Position at : from.pass ? std::span{&from.pass->departure, 1} : from.departure.positions()) {
-    for (const map::Position own : next.positions()) {
-      const bool is_on_it = at.segment == own.segment || (at.segment > own.segment && map::is_copy(map, at.segment) &&
-                                                          map.original_of(at.segment) == own.segment);
-      const map::Position behind{at.segment, own.offset};
-      if (is_on_it && map::is_at_same_door(map, at.segment, at.offset, own.offset) && is_arrival(behind)) return behind;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool Stop::is_like(const Stop& other) const {
@@ -78,14 +64,6 @@ map::Snap start_for(const map::Map& map, const map::Snap& driver, std::span<cons
     if (is_made(stop) || std::ranges::none_of(stops, is_made)) start.add(at);
   }
   return start;
-}
-
-std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const Stop& next) {
-  return first_behind(map, from, next.snap, [&](map::Position at) { return next.has_arrival(map, at); });
-}
-
-std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const map::Snap& end) {
-  return first_behind(map, from, end, [](map::Position) { return true; });
 }
 
 void Stop::add_to(const map::Map& map, Side& side) const {

@@ -39,11 +39,6 @@ void add_waypoint(const overlay::Costs& costs, Snapped& snapped, int point, bool
 // otherwise. That holds from version 7 of placing on.
 map::Snap start_for(const map::Map& map, const map::Snap& driver, std::span<const Stop> stops, const Stop& stop);
 
-// Where a car that leaves a stop has reached the next point, if that is just behind it. The leg then starts and ends
-// there. That holds from version 7 of placing on.
-std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const Stop& next);
-std::optional<map::Position> reached_behind(const map::Map& map, const Stop& from, const map::Snap& end);
-
 // How a tour's vehicle has come to a stop, under the barriers of the leg that led there.
 struct MadeStop {
   Stop stop;

@@ -178,7 +178,6 @@ class Checker {
       Positions departures;
       bool arrives = false;
       const std::vector<Stop> stops = stops_for(request, i + 1);
-      if (i > 0) starts = with_points_behind(map_, std::move(starts), stops, rule_);
       for (const Stop& stop : stops) {
         if (!is_among(stated.end(), stop.arrivals)) continue;
         arrives = true;
@@ -339,8 +338,7 @@ class Checker {
                      car.lengths.then(leg.lengths));
         };
         for (const Car& car : cars) {
-          const Positions starts = i == 1 ? starts_to(stop, stops, car.departures, rule_)
-                                          : with_points_behind(map_, car.departures, {&stop, 1}, rule_);
+          const Positions starts = i == 1 ? starts_to(stop, stops, car.departures, rule_) : car.departures;
           drive(car, starts, false);
           if (starts.size() < car.departures.size()) drive(car, car.departures, true);
         }

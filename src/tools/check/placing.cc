@@ -125,20 +125,6 @@ Positions starts_to(const Stop& stop, std::span<const Stop> all, Positions start
   return starts;
 }
 
-Positions with_points_behind(const map::Map& map, Positions departures, std::span<const Stop> next,
-                             const map::SnapRule& rule) {
-  for (const map::Position from : rule.version < 7 ? Positions{} : departures) {
-    const map::Segment& segment = map.segment(from.segment);
-    for (const Stop& stop : next) {
-      std::ranges::copy_if(stop.arrivals, std::back_inserter(departures), [&](map::Position at) {
-        return at.segment == from.segment && at.offset < from.offset &&
-               map::part_cm(segment, from.offset) <= map::part_cm(segment, at.offset) + 1200;
-      });
-    }
-  }
-  return departures;
-}
-
 std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals) {
   std::vector<Stop> stops;
   for (const map::Position end : arrivals) {

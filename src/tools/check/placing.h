@@ -41,9 +41,6 @@ std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const ma
 // Those of a driver's starts that go to one of the ways to pass the first waypoint. From version 7 of the rule on,
 // a start that is at the waypoint drives off and comes back to it only if the trip cannot go on otherwise.
 Positions starts_to(const Stop& stop, std::span<const Stop> all, Positions starts, const map::SnapRule& rule);
-// Adds to a waypoint's departures those arrivals of the next point that lie up to 12 m behind one, from version 7 on.
-Positions with_points_behind(const map::Map& map, Positions departures, std::span<const Stop> next,
-                             const map::SnapRule& rule);
 // For a car that leaves as it has arrived.
 std::vector<Stop> straight_through(const map::Map& map, const Positions& arrivals);
 

@@ -110,7 +110,7 @@ class TourChecker {
     if (std::ranges::none_of(stops(leg, metric), [&](const Stop& one) { return are_alike(one, car.stop); }) ||
         std::ranges::any_of(car.stop.arrivals, has_closed))
       return std::nullopt;
-    return with_points_behind(map_, car.stop.departures, stops(leg + 1, metric), rule_);
+    return car.stop.departures;
   }
 
   bool is_closed(const snapshot::Conditions& conditions, map::Position at) const {

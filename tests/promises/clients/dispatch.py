@@ -5,7 +5,7 @@ import time
 
 from clients.common import FOLDER, PARKS, WORLD, Roamer, batch, log, note, pause, thread
 from clients.metrics import SLOT_MS, SOON_MS, costs_of
-from clients.sampler import MAPS, OFF_THE_MAP, SETTLED_S, differences, export, line_m, random_point
+from clients.sampler import MAPS, OFF_THE_MAP, SETTLED_S, differences, drawn_m, export, random_point
 from world import PROFILES, free_fixes, point_on
 
 DWELLS_MS = 0, 45_000, 200_000
@@ -94,7 +94,7 @@ def rank_drivers(roamer):
         found = dict(ms=results[0].ms[cell], metres=results[0].body["distancesM"][cell], via=len(via))
         if route.ok:
             found |= dict(route_ms=route.body.get("durationMs", 0), route_m=route.body.get("distanceM", 0))
-            found |= dict(drawn=line_m(route.body), dwell=sum(p["dwellMs"] for p in via))
+            found |= dict(drawn=drawn_m(route.body.get("polyline", "")), dwell=sum(p["dwellMs"] for p in via))
             yield route.body
         log("row", t=route.t1, of=results[0].id, **found, request=request)
 

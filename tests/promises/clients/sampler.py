@@ -15,7 +15,6 @@ from world import NORTH, metres, point
 
 OFF_THE_MAP = point((0.5, -89))
 MAPS = {each["id"]: each for each in WORLD["maps"]}
-SAME_DOOR_M = 12
 # By then few more answers will name a snapshot.
 SETTLED_S = 9
 # The first field of an encoded Snapshot. Its age and marks may differ from moment to moment.
@@ -79,15 +78,6 @@ def recompute_matrix(truth, reply):
     )
 
 
-def line_m(route):
-    """The length of a route's line, without its steps back to points that lie up to 12 m behind a stop."""
-    steps = sum(
-        not leg.get("distanceM") and leg["start"] != before["end"] for before, leg in itertools.pairwise(route["legs"])
-    )
-    whole_m = drawn_m(route.get("polyline", ""))
-    return min(whole_m, max(whole_m - SAME_DOOR_M * steps, route.get("distanceM", 0)))
-
-
 def recompute_route(truth, reply, closable):
     got, true, walked, entered, segments = [], [], [], [], iter(reply["segments"])
     for leg in reply["legs"]:
@@ -96,7 +86,7 @@ def recompute_route(truth, reply, closable):
         true += truth.matrix([[leg["start"]]], [[leg["end"]]])
         walked.append(truth.path(leg["start"], leg["end"], path))
         entered += [b for a, b in itertools.pairwise(path) if b in closable and a not in closable]
-    lengths = dict(metres=reply.get("distanceM", 0), drawn=line_m(reply))
+    lengths = dict(metres=reply.get("distanceM", 0), drawn=drawn_m(reply.get("polyline", "")))
     return dict(got=got, true=true, walked=walked, total=reply.get("durationMs"), entered=entered, **lengths)
 
 
