@@ -26,6 +26,7 @@ test::TownOptions options_of(const Road& road, const Layout& layout) {
   options.edit = [road, layout](std::string_view name, map::Segment& segment) {
     const bool is_side_street = std::ranges::max(name) > kRoute.back();
     segment.road_class = is_side_street ? map::RoadClass::kResidential : road.road_class;
+    if (layout.has_long_approach && name == "DE") segment.free_flow = map::Speed::from_kmh(20);
     if (layout.has_lights && name == "FG") segment.flags |= map::Segment::kSignal;
     if (layout.has_tunnel && (name == "EF" || name == "FG")) segment.flags |= map::Segment::kTunnel;
   };

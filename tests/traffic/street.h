@@ -36,6 +36,8 @@ struct Layout {
   bool has_tunnel = false;
   // Whether that side street is there after all.
   bool has_turn_in_tunnel = false;
+  // Whether the map gives the fourth over 30 s.
+  bool has_long_approach = false;
 };
 
 class Street : public Scene {

@@ -412,6 +412,26 @@ TEST(Tunnels, ABlockageShowsInHeavyTraffic) {
   }
 }
 
+TEST(Tunnels, NorDoesASenderThatFailsWhileAnothersCarsTurnOffBeforeTheMouth) {
+  const auto delay_s = [](const char* others_route) {
+    Tunnel tunnel{kMain};
+    for (int start_s = 0; start_s < 600; start_s += 6) tunnel.drive_through(tunnel.free_flow(), start_s, 600);
+    tunnel.add_stream({"KJT", 0, {{12}}}, 900, 1);
+    tunnel.add_stream({others_route, 0, {{12}}}, 45, 20);
+    return tunnel.delays(600, 850).most_s;
+  };
+  EXPECT_LT(delay_s("LBA"), 30);
+  test::expect_known_bug("lost-sender-blocks-free-tunnel", delay_s("ABCDN") < 30);
+}
+
+TEST(Tunnels, OneAfterALongApproachShowsItsBlockageInTwoMinutesToo) {
+  Tunnel tunnel{kMain, {.has_tunnel = true, .has_long_approach = true}};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 600);
+  for (int start_s = 0; start_s < 1000; start_s += 6) tunnel.drive_through(speeds, start_s);
+  test::expect_known_bug("long-approach-delays-blocked-tunnel", tunnel.delays(732, 800).least_s >= 60);
+  EXPECT_GE(tunnel.delays(900, 950).least_s, 60);
+}
+
 TEST(Tunnels, AFeedThatFailsBlocksNone) {
   for (const int fails_s : {300, 350, 400}) {
     Tunnel tunnel{kMain};
