@@ -45,7 +45,7 @@ class NewSecret(unittest.TestCase):
         status, reply = post(self.cluster.nodes[node].url, method, body, headers=headers)
         return reply if status == 200 else {}
 
-    def change_secret(self, lost_disk=None, is_lost=False):
+    def change_secret(self, lost_disk=None, is_lost=False, waits=True):
         cluster = self.cluster
         cluster.stop(cluster.everyone(), signal.SIGTERM)
         previous = cluster.secret_file.replace(cluster.folder / "previous")
@@ -54,7 +54,8 @@ class NewSecret(unittest.TestCase):
         if lost_disk:
             shutil.rmtree(cluster.nodes[lost_disk].data)
         cluster.start(cluster.everyone())
-        wait_for("the nodes", lambda: all(map(cluster.is_ready, cluster.everyone())))
+        if waits:
+            wait_for("the nodes", lambda: all(map(cluster.is_ready, cluster.everyone())))
 
     def push(self, node):
         """Sends the fixes that are due, and gives the receipt. The cars drive up to 1,000 m, and stand there."""
@@ -127,6 +128,19 @@ class NewSecret(unittest.TestCase):
         self.cluster.stop(self.cluster.everyone())
         files = (self.cluster.nodes["ingest-0"].data / "store").rglob("*")
         self.assertTrue(any(b"KEN1" in file.read_bytes() for file in files if file.is_file()), "an encrypted blob")
+
+    def test_the_first_batch_after_a_lost_secret_has_its_drivers_under_their_later_names(self):
+        free_s = wait_for("an answer", self.trip_s)
+        self.change_secret(is_lost=True, waits=False)
+        self.start, self.sent_s = time.time() - DRIVES_S - 25, 0
+
+        def push():
+            with contextlib.suppress(OSError):
+                return self.push("ingest-0")
+
+        wait_for("the push", push)
+        wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
+        wait_for("the standstill", lambda: self.push("ingest-0") and self.trip_s() > free_s + 100)
 
     def test_cars_that_halted_under_the_old_secret_make_a_standstill_under_the_new(self):
         # After the second change, neither secret is the one that the key was made from.

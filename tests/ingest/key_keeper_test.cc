@@ -76,6 +76,20 @@ TEST_F(KeyKeeperTest, ALostSecretLosesNoCheckpoint) {
   EXPECT_EQ(decrypt_blob(blob, publish({"third"})).value(), "cars");
 }
 
+TEST_F(KeyKeeperTest, NodesWaitForTheDriversKeyExactlyWhenTheNextManifestHasAnother) {
+  const std::vector<Secrets> changes{{"first"}, {"first"}, {"second"}, {"third", "second"}, {"fifth", "fourth"}};
+  for (const FeatureLevel level : {3, 4}) {
+    manifest_.set_version(snapshot::manifest_version(level));
+    for (const Secrets& secrets : changes) {
+      const bool waits = awaits_driver_key(manifest_, secrets);
+      const DriverKey before = driver_key(manifest_, secrets, kCluster);
+      publish(secrets);
+      EXPECT_EQ(waits, drivers_key(secrets.present) != before) << secrets.present << " at level " << level;
+      EXPECT_FALSE(awaits_driver_key(manifest_, secrets));
+    }
+  }
+}
+
 TEST_F(KeyKeeperTest, AnUpgradeRenamesNoDriverAndAddsNothingForOldNodes) {
   manifest_.set_version(snapshot::manifest_version(3));
   EXPECT_EQ(publish({"first"}, false), "");

@@ -58,6 +58,10 @@ DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secr
   return key;
 }
 
+bool awaits_driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets) {
+  return !manifest.checkpoint_keys().empty() && !unwrap(manifest.driver_key(), secrets);
+}
+
 bool wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster) {
   const bool is_new = !manifest.driver_key().empty() && !unwrap(manifest.driver_key(), secrets);
   if (is_new) {

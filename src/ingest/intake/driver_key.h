@@ -21,6 +21,10 @@ struct Secrets {
 // KeyKeeper replaces such a key with a random one where it can.
 DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
 
+// Whether the leader is about to draw another key at random, because no secret unwraps the manifest's. Nobody can know
+// that key until it is committed.
+bool awaits_driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets);
+
 // As a manifest has it.
 std::string wrap(const DriverKey& key, std::string_view secret);
 

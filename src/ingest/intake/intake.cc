@@ -59,6 +59,10 @@ Result<Intake::Packing> Intake::packing() const {
     const Result<map::Map> map = manifest.and_then([this](const auto& newest) { return maps_.find(newest.map()); });
     // The fault is this node's, so the sender should try another.
     if (!map) return tl::unexpected{Error{Code::kUnavailable, map.error().message, 500ms}};
+    if (awaits_driver_key(*manifest, secrets_)) {
+      return tl::unexpected{
+          Error{Code::kUnavailable, "the secret has changed, and no snapshot has been made under the new one", 500ms}};
+    }
     packing_ = {*map, committed->map, DriverHasher{driver_key(*manifest, secrets_, status->cluster)},
                 snapshot::level_of(*manifest)};
     packing_for_ = committed;
