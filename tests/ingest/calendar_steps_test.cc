@@ -287,6 +287,23 @@ TEST(CalendarSteps, InAnUpgradeLeaveNoEarlierDateToALeaderOfTheLastRelease) {
   EXPECT_EQ(manifest.overrides().overrides(0).about().expires_unix_ms(), kSetMs + 50'000);
 }
 
+TEST(CalendarSteps, AroundARestartInAnUpgradeProlongNoClosure) {
+  snapshot::pb::Manifest manifest = with_an_old_closure();
+  manifest.set_version(snapshot::manifest_version(3));
+  publish(manifest, 0, 0h);
+  publish(manifest, 5, 2h);
+  publish(manifest, 10, 2h, true);
+  for (int seconds = 15; seconds < 70; seconds += 5) {
+    publish(manifest, seconds, 0h);
+    EXPECT_EQ(snapshot::is_active(manifest.overrides().overrides(0)), seconds < 50) << seconds;
+  }
+  // It is still kept aside, and does not come back.
+  publish(manifest, 70, 2h);
+  publish(manifest, 75, 2h, true);
+  publish(manifest, 80, 0h);
+  EXPECT_FALSE(snapshot::is_active(manifest.overrides().overrides(0)));
+}
+
 // The cluster's time leaps two hours under a leader of the last release, and every calendar stays right.
 TEST(LeaptTime, InAnUpgradeEndsNoClosure) {
   snapshot::pb::Manifest manifest = with_an_old_closure();

@@ -35,14 +35,17 @@ void adopt(Moment now, pb::Override& entry) {
   lifetime.set_down_ms(std::max<int64_t>(now.unix_ms - entry.about().set_unix_ms(), 0));
 }
 
-void count_downtime(const pb::Timeline& before, int64_t resumed_ms, pb::Override::Lifetime& lifetime) {
+// In an upgrade an override keeps the lead that it was set with. All time counts as downtime then, so with the lead of
+// fast clocks its end would recede as fast as time passes.
+void count_downtime(const pb::Timeline& before, int64_t resumed_ms, bool is_in_upgrade,
+                    pb::Override::Lifetime& lifetime) {
   if (resumed_ms <= lifetime.counted_stamp_ms()) return;
   int64_t down_from_ms = lifetime.counted_stamp_ms();
   // An order that comes back after a fork may have missed an earlier outage too.
   const bool is_of_last_run = before.resumed_stamp_ms() <= down_from_ms;
   if (is_of_last_run && before.noted_stamp_ms() < resumed_ms && before.noted_stamp_ms() >= down_from_ms) {
     down_from_ms = before.noted_stamp_ms();
-    lifetime.set_lead_ms(std::max(lifetime.lead_ms(), before.lead_ms()));
+    if (!is_in_upgrade) lifetime.set_lead_ms(std::max(lifetime.lead_ms(), before.lead_ms()));
   }
   lifetime.set_down_ms(lifetime.down_ms() + resumed_ms - down_from_ms);
   lifetime.set_counted_stamp_ms(resumed_ms);
@@ -56,15 +59,16 @@ Stamp end_by_duration(const pb::Override& entry, Moment now) {
 }
 
 // In an upgrade only the calendar can be believed, so all time counts as downtime, and no date moves earlier.
-void bring_up_to_date(const pb::Timeline& before, int64_t resumed_ms, Moment now, bool is_in_upgrade,
+void bring_up_to_date(const pb::Timeline& before, int64_t resumed_ms, Moment now, bool is_in_upgrade, bool has_lapsed,
                       pb::Override& entry) {
   // A backup by release 0.11.0 leaves out only the stamp.
   if (!entry.has_lifetime() || entry.end_stamp_ms() == 0) adopt(now, entry);
   pb::Override::Lifetime& lifetime = *entry.mutable_lifetime();
   const int64_t all_time_ms = lifetime.down_ms() + std::max<int64_t>(to_ms(now.stamp) - lifetime.counted_stamp_ms(), 0);
-  count_downtime(before, resumed_ms, lifetime);
+  count_downtime(before, resumed_ms, is_in_upgrade, lifetime);
   int64_t end_unix_ms = now.at(end_by_duration(entry, now)).unix_ms;
-  if (is_in_upgrade) {
+  // One that has lapsed would otherwise be kept for as long as the upgrade lasts.
+  if (is_in_upgrade && !has_lapsed) {
     lifetime.set_down_ms(all_time_ms);
     lifetime.set_counted_stamp_ms(to_ms(now.stamp));
     end_unix_ms = std::max(now.at(end_by_duration(entry, now)).unix_ms, lifetime.first_end_unix_ms());
@@ -114,11 +118,11 @@ void time_overrides(pb::Manifest& manifest, const pb::Timeline& before, Calendar
   pb::OverrideTable& table = *manifest.mutable_overrides();
   if (level_of(manifest) < kClusterTimeLevel) return expire_overrides(table, calendar.earliest_ms);
   const Moment now{stamp, to_ms(stamp) + manifest.timeline().lead_ms()};
+  const bool is_in_upgrade = level_of(manifest) < kSoundTimeLevel;
   int64_t resumed_ms = manifest.timeline().resumed_stamp_ms();
   if (to_ms(stamp) - std::max(resumed_ms, before.noted_stamp_ms()) > kLongestRoundMs) resumed_ms = to_ms(stamp);
   for (pb::Override& lapsed : std::exchange(*table.mutable_lapsed(), {})) {
-    // It would otherwise be kept for as long as an upgrade lasts.
-    bring_up_to_date(before, resumed_ms, now, /*is_in_upgrade=*/false, lapsed);
+    bring_up_to_date(before, resumed_ms, now, is_in_upgrade, /*has_lapsed=*/true, lapsed);
     if (has_ended(lapsed, calendar.latest_ms, now)) {
       *table.add_lapsed() = std::move(lapsed);
     } else {
@@ -127,7 +131,7 @@ void time_overrides(pb::Manifest& manifest, const pb::Timeline& before, Calendar
   }
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
-    bring_up_to_date(before, resumed_ms, now, level_of(manifest) < kSoundTimeLevel, entry);
+    bring_up_to_date(before, resumed_ms, now, is_in_upgrade, /*has_lapsed=*/false, entry);
     v1::Override& about = *entry.mutable_about();
     if (is_dated(entry))
       about.set_in_effect(about.start_unix_ms() <= (about.in_effect() ? calendar.latest_ms : calendar.earliest_ms));
