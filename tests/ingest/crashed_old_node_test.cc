@@ -1,8 +1,11 @@
 // A query node of the last release crashes in a rolling upgrade. All times are simulated.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "cluster/methods.h"
+#include "cluster/status_text.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/format.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -21,14 +24,35 @@ class CrashedOldNode : public testing::Test {
   FeatureLevel level() const { return snapshot::level_of(cluster_.newest()->manifest); }
 
   void upgrade_the_others() {
+    for (const std::vector<Machine*>& role : {cluster_.ingest, cluster_.traffic, others_}) upgrade(role);
+  }
+
+  // The old node crashes first, and the leader is upgraded last of the ingest nodes.
+  void upgrade_after_the_crash() {
+    old_.kill();
+    cluster_.world.run_for(30s);
+    std::vector<Machine*> nodes = cluster_.ingest;
+    std::ranges::stable_partition(nodes, [&](Machine* node) { return node != cluster_.leaders().at(0); });
+    for (const std::vector<Machine*>& role : {cluster_.traffic, others_})
+      nodes.insert(nodes.end(), role.begin(), role.end());
+    upgrade(nodes);
+    cluster_.world.run_for(30s);
+    ASSERT_EQ(level(), kOld);
+  }
+
+  void upgrade(const std::vector<Machine*>& nodes) {
     cluster_.level = kOwnFeatureLevel;
-    for (const std::vector<Machine*>& role : {cluster_.ingest, cluster_.traffic, others_}) {
-      for (Machine* node : role) {
-        node->kill();
-        node->start();
-        cluster_.world.run_for(10s);
-      }
+    for (Machine* node : nodes) {
+      node->kill();
+      node->start();
+      cluster_.world.run_for(10s);
     }
+  }
+
+  bool drain_it() {
+    cluster::pb::DrainRequest request;
+    request.set_node(old_.url());
+    return cluster_.call(*cluster_.ingest[0], cluster::kDrain, request).has_value();
   }
 
   SimulatedCluster cluster_{1, 3, timers::kSnapshotPeriod, {}, kOld};
@@ -57,6 +81,21 @@ TEST_F(CrashedOldNode, HoldsTheLevelIfItWentBeforeThat) {
   EXPECT_EQ(level(), kOld);
   cluster_.world.run_for(10min);
   EXPECT_EQ(level(), kOwnFeatureLevel);
+}
+
+TEST_F(CrashedOldNode, IsListedAndCanBeDrainedUnderTheNextLeader) {
+  upgrade_after_the_crash();
+  EXPECT_THAT(cluster::status_text(cluster_.call(*cluster_.ingest[0], cluster::kStatus, {}).value(), 0),
+              testing::HasSubstr("until these are upgraded: " + old_.url()));
+  EXPECT_TRUE(drain_it());
+  cluster_.world.run_for(30s);
+  EXPECT_EQ(level(), kOwnFeatureLevel);
+}
+
+TEST_F(CrashedOldNode, CanBeDrainedUnderALaterLeader) {
+  upgrade_after_the_crash();
+  upgrade(cluster_.ingest);
+  test::expect_known_bug("crashed-old-node-cannot-be-drained", drain_it());
 }
 
 }  // namespace

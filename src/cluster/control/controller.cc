@@ -16,6 +16,8 @@ constexpr Duration kLongestGathering = 5s;
 constexpr Duration kPlanPeriod = 100ms;
 constexpr Duration kPlanPeriodForEachNode = 1ms;
 constexpr Duration kRiskCheckPeriod = 15s;
+// The feature level waits as long for a silent node.
+constexpr Duration kInheritedFor = 10min;
 
 StagingLoad staging_load(const Placement& placement, Members living) {
   StagingLoad load;
@@ -33,16 +35,29 @@ Controller::Controller(const DirectoryOptions& options, KnownNodes& roster, cons
     : options_(options),
       roster_(roster),
       maps_(roster, last.layout().map()),
+      took_over_(now),
       in_service_(last.servable_snapshot()),
       last_tick_(now),
       next_plan_(now + timers::kHeartbeatRound),
       gather_until_(last.servable_snapshot() == 0 ? now + kLongestGathering : now) {
   roster_.forget_roll_calls();
+  for (const pb::Node& node : last.layout().silent()) {
+    if (last.level() != 0 && node.role() != pb::INGEST) (inherited_[node.name()] = node).set_level(last.level());
+  }
+  forget_inherited(now);
+}
+
+void Controller::forget_inherited(Instant now) {
+  std::erase_if(inherited_, [&](const auto& entry) {
+    const bool has_risen = std::max(entry.second.level(), roster_.level()) >= options_.level;
+    return has_risen || now - took_over_ > kInheritedFor || roster_.members().contains(entry.first);
+  });
 }
 
 void Controller::tick(uint64_t term, Instant now) {
   // Another leader has published since, and may have had later orders. A command that still waits repeats its own.
   if (std::exchange(term_, term) != term) drains_.clear();
+  forget_inherited(now);
   const bool planning = is_ready_to_plan(now);
   if (planning) plan(now);
   is_minoritys_plan_ = !hears_majority_ || (is_minoritys_plan_ && !planning);
@@ -172,6 +187,7 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
   if (already.contains(name) || (undo && drains_.contains(name))) return {};
   const auto known = roster_.members().find(name);
   if (known == roster_.members().end()) {
+    if (inherited_.contains(name)) return {};
     return error(Code::kNotFound, "no node is named '{}'; `kestrel status` lists them", name);
   }
   const pb::Role role = known->second.node.role();
@@ -202,6 +218,12 @@ pb::Status Controller::status(Instant now, std::span<const std::string> members)
   for (pb::NodeStatus& one : *status.mutable_nodes()) {
     const pb::Node* seen = view_.find(one.node().name());
     one.mutable_node()->set_team(seen == nullptr ? 0 : seen->team());
+  }
+  for (const auto& [name, node] : inherited_) {
+    if (roster_.members().contains(name)) continue;
+    pb::NodeStatus& one = *status.add_nodes();
+    (*one.mutable_node() = node).set_draining(drained().contains(name));
+    one.set_silent_ms(to_ms(now - took_over_));
   }
   for (std::string& line : sick_.describe()) status.add_problems(std::move(line));
   status.set_map(maps_.answering(in_service_));

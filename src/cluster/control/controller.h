@@ -11,7 +11,8 @@ namespace kestrel::cluster {
 // The part of the leader that places regions: it turns the roster into views. It does no I/O.
 class Controller {
  public:
-  // Borrows the options and the roster. From `last` it needs only the snapshot and the map being served.
+  // Borrows the options and the roster. From `last` it needs the snapshot and the map being served, and in an upgrade
+  // the silent nodes.
   Controller(const DirectoryOptions& options, KnownNodes& roster, const ClusterView& last, Instant now);
 
   // Call it every timers::kLeaderTick.
@@ -30,6 +31,7 @@ class Controller {
 
  private:
   void follow_service();
+  void forget_inherited(Instant now);
   bool is_ready_to_plan(Instant now);
   void plan(Instant now);
   std::set<std::string> drained() const;
@@ -44,6 +46,10 @@ class Controller {
   Drains drains_;
   MapPlanner maps_;
   SickNodes sick_;
+  // The nodes that went silent under the last leader, and that the feature level waits for. The roster lacks them, but
+  // operators must be able to see and drain them. The key is the name.
+  std::map<std::string, pb::Node> inherited_;
+  const Instant took_over_;
   // The newest that any node has reported to be in service.
   SnapshotId in_service_;
 
