@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.h"
+#include "support/known_bug.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -133,6 +134,21 @@ TEST(Backup, IsNotReplacedAfterASalvageThatLostAnOverrideWhateverIsOrderedThen) 
   EXPECT_FALSE(may_follow());
   later.mutable_provenance()->set_drawn_unix_ms(5000);
   EXPECT_TRUE(may_follow());
+}
+
+// The machines are rolled back to before the overrides were set, which keeps the era. Then any order comes.
+TEST(Backup, IsNotReplacedAfterARollBackThatLostAnOverrideWhateverIsOrderedThen) {
+  pb::Manifest earlier = manifest_with_a_week();
+  earlier.mutable_provenance()->mutable_era()->set_cluster(1);
+  for (pb::Override& entry : *earlier.mutable_overrides()->mutable_overrides())
+    entry.mutable_about()->set_expires_unix_ms(5000);
+  pb::Manifest later = earlier;
+  later.clear_overrides();
+  EXPECT_FALSE(check_may_replace(backup_of(earlier), backup_of(later)));
+  later.mutable_overrides()->set_drawn(UINT64_MAX);
+  later.mutable_overrides()->set_void_through(UINT64_MAX);
+  test::expect_known_bug("backup-drops-closure-after-roll-back",
+                         !check_may_replace(backup_of(earlier), backup_of(later)));
 }
 
 }  // namespace
