@@ -12,3 +12,4 @@ Keeping the derived key whenever probes have come would nearly always have kept 
 **Cost.** After a lost secret, probes wait at their senders until the first snapshot.
 
 **Tests.** `KeyKeeperTest.NodesWaitForTheDriversKeyExactlyWhenTheNextManifestHasAnother`, and `test_the_first_batch_after_a_lost_secret_has_its_drivers_under_their_later_names` in `new_secret_test.py`.
+The latter fails without the fix, and passed 40 times of 40 with it. In one of two runs of the tester's case, its control with 0.11.0 missed the jam too, for a reason that is not known.
