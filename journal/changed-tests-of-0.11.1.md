@@ -92,7 +92,7 @@ A third model, which wrote none of these changes, read every altered or deleted 
 | `LateCrowds.ThatJoinAFeed*` | Weaker in the same way, and stricter in another | Freshness is demanded for two minutes, where it was nine. The mark must come seven minutes sooner |
 | `new_secret_test.py`, on hints | Weaker, and need not be | The new key may come a snapshot later, which is the design. But the old hints are now tried before the wait for it, so they may never meet the new key. The wait should come first. `hints_test.cc` still tries a foreign seal |
 | `Pairs.TheAllowancePastAStop*` | Weaker, and wider than its reason | The bound is skipped if the fast driver makes the stop on a private zone's copy, which follows the new rule. It is also skipped on the arrival copies behind gates, and whether or not that is a later pass. Nothing caps how many are skipped, but over 100 must still be faster, and the checker recomputes all |
-| Seven tests of speed files | Weaker, by design | Sound files that had to be taken are now refused, or no longer tried: those with no last line end whose last row may be cut, and tables of one row whose further columns look like a row. A wrong speed is worse than a refusal, and two new tests pin both sides |
+| Eight tests of speed files | Weaker, by design | Sound files that had to be taken are now refused, or no longer tried: those with no last line end whose last row may be cut, and tables of one row whose further columns look like a row. A wrong speed is worse than a refusal, and two new tests pin both sides |
 | E6, a moved pickup | Weaker, for a documented rule | One that is at most 25 m into a one-way street may be moved past an open road. The oracle accepts any junction within 25 m more than the pickup's distance from its road, and not only the one behind it |
 | E6, a route's start | Weaker, for a documented rule, and stricter in one way | The stop may be before the last junction, or behind any place to which a closure may take the driver. It may no longer be on the opposite direction of the driver's open road. The oracle still does not score the stop itself. The excuse for a later pass came and went within this stage |
 | B9 and G9, `line_m` | Weaker, for a documented rule | A line may be 12 m longer for each empty leg that starts elsewhere than the last has ended. It does not check that this start is behind the stop on the same segment. A line that is too short is judged as before |
