@@ -93,22 +93,22 @@ A third model, which wrote none of these changes, read every altered or deleted 
 | `new_secret_test.py`, on hints | Weaker, and need not be | The new key may come a snapshot later, which is the design. But the old hints are now tried before the wait for it, so they may never meet the new key. The wait should come first. `hints_test.cc` still tries a foreign seal |
 | `Pairs.TheAllowancePastAStop*` | Weaker, and wider than its reason | The bound is skipped if the fast driver makes the stop on a private zone's copy, which follows the new rule. It is also skipped on the arrival copies behind gates, and whether or not that is a later pass. Nothing caps how many are skipped, but over 100 must still be faster, and the checker recomputes all |
 | Eight tests of speed files | Weaker, by design | Sound files that had to be taken are now refused, or no longer tried: those with no last line end whose last row may be cut, and tables of one row whose further columns look like a row. A wrong speed is worse than a refusal, and two new tests pin both sides |
-| E6, a moved pickup | Weaker, for a documented rule | One that is at most 25 m into a one-way street may be moved past an open road. The oracle accepts any junction within 25 m more than the pickup's distance from its road, and not only the one behind it |
+| E6, a moved pickup | Weaker, for a documented rule | One that is at most 25 m into a one-way street may be moved past an open road. The oracle accepts any junction within 25 m more than the pickup's distance from its road, and not only the one behind it. Where several roads may win, one such street among them is enough, as for its other ties |
 | E6, a route's start | Weaker, for a documented rule, and stricter in one way | The stop may be before the last junction, or behind any place to which a closure may take the driver. It may no longer be on the opposite direction of the driver's open road. The oracle still does not score the stop itself. The excuse for a later pass came and went within this stage |
-| B9 and G9, `line_m` | Weaker, for a documented rule | A line may be 12 m longer for each empty leg that starts elsewhere than the last has ended. It does not check that this start is behind the stop on the same segment. A line that is too short is judged as before |
 | `shut_channels_test.py` | Weaker, by design, and stricter in another way | Python may open one more connection for each GOAWAY, and nothing bounds those. Its last call must now succeed with no extra call before it |
 | `FollowerPlacement.*`, four tests | Weaker, by design | An empty, restarted node no longer has to wait for a copy, and a new test demands the opposite. The same four rules are pinned for an overloaded node |
 | `Manifest.OfAnotherMap*` | Weaker, by design | A new map's probes may be behind the old map's orders. Three refusals are new, and its probes must still reach as far as any region's did |
 | `SettledGauge.HasWhatAFaultNeeded*` | Deleted with its rule | Nothing now forbids a release in calm. `HeapKeeper.GivesBackWhatAFaultNeeded` measures the real heap, which is stricter, but is skipped under sanitizers |
 | `click` in `live_map_browser.js` | Slightly weaker, by design | It pans to a place that is hidden, so a click no longer fails if the page has moved or covered its place. The page now moves by design, and every assertion on what is in view stays |
 | The case `vault-returning-peer-brings-no-import` | As strict | It deletes the anchors that a power cut would take, and passes `--trust-disk`, in both stories. Its controls and its verdict are unchanged, and it still demands that the store stops. 0.11.0 has neither that anchor nor that flag, so only the old form shows the bug there |
+| B9 and G9, `JustPast`, and `bench/counts.json` | Unchanged in the end | A route's line was allowed 12 m more for a point just behind a stop, and a probe 7% more instructions. Both went with the changes that needed them. The new tests of those went too, and the pickup behind a drop-off is an expected failure as before |
 | `VendorAgesAtABorder.ARegionThatStoppedSealing*` | As strict | Its seal had fixes from after it was made. They are now backdated with it, the place is 12 and 8 minutes old for 20, and the expectations are the same |
 | `LateCrowds.ThatUploadInParts*` | Stricter | The old scene stays unchanged as an expected failure, and parts with other cars are a new demand |
 | `LateCrowds.ThatGrowFromAFew*` and `ThatReportAQueueInBatches*`, `FixOrder.NorDoTheyInALateFeed` | Stricter | They draw their scenes, and the first two demand the mark throughout. The first no longer tries a crowd that grows at second 100. The last leaves out only a driver's second fix, which the old test did not try |
-| `Pairs.AStopStaysForEveryDriver*` | As strict | It has two new rules, and still demands equality |
+| `Pairs.AStopStaysForEveryDriver*` | As strict | It has the new rule that a driver at a stop makes it at once, and still demands equality |
 | `Progress.AClosedRoadAhead*` | Stricter | It has four more seeds. The one expected failure is in a seed that was not run before |
 | `docs/promises.md`, boot clocks | Stricter | Most of them may now leap alike, within stated limits |
-| `BootClocks`, `CrashedOldNode`, `AnchorStory`, `SeatStory`, `ManySwitches`, `MapSwitch`, `JoinedFiles`, `JustPast`, a cut speed file, `numbered_calls_test.py`, `place_test.py`, `token_in_clear_test.py` | Stricter | Expected failures have become demands, with the same bounds or tighter ones. `AnchorStory` leaves it to the simulated power cut to drop what the anchor had not synced |
+| `BootClocks`, `CrashedOldNode`, `AnchorStory`, `SeatStory`, `ManySwitches`, `MapSwitch`, `JoinedFiles`, a cut speed file, `numbered_calls_test.py`, `place_test.py`, `token_in_clear_test.py` | Stricter | Expected failures have become demands, with the same bounds or tighter ones. `AnchorStory` leaves it to the simulated power cut to drop what the anchor had not synced |
 | `member_guard_test.cc`, `shut_ways_test.py`, `built_requests.cc`, the fleets in `place_test.py` | Stricter | Each gains cases, and loses none |
 | `hint_key_test.cc`, `driver_key_test.cc` | As strict | The old checks stay for upgrades, where the old keys are still used. New tests cover the random keys |
 | `Admission.*`, `chart_test.py`, `nodes.py`, `balancer_refusals_test.py`, the simulated clusters and network, `fed_towns.cc` | As strict | They follow new signatures, call their network trusted, or gain an ability that is off by default |
