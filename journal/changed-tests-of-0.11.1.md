@@ -90,7 +90,7 @@ A third model, which wrote none of these changes, read every altered or deleted 
 | `docs/promises.md`, bursts and hot regions | Weaker, and not justified | The promise held for any cluster with the capacity, and now holds only under the loads that the sizing table names. A cluster that is sized by the rules for another load loses it, and no fix needs that. It should name both |
 | `Uploads.ABackfillFromBeforeALivingFeed*`, now `ABackfillAtAFeedsPace*` | Weaker, by design | It was the test of [an earlier bug](bugs/traffic-backfill-degrades-live-feed.md), and allowed no false mark for six minutes or afterwards. It now allows none for two, and demands one from the third until up to 190 s after the end. [A late feed](bugs/ramping-late-feed-passes-as-fresh.md) sends the same fixes, and a missing mark is worse than a false one. So that bug is partly back, and no expected failure says so |
 | `LateCrowds.ThatJoinAFeed*` | Weaker in the same way, and stricter in another | Freshness is demanded for two minutes, where it was nine. The mark must come seven minutes sooner |
-| `new_secret_test.py`, on hints | Weaker, and need not be | The new key may come a snapshot later, which is the design. But the old hints are now tried before the wait for it, so they may never meet the new key. The wait should come first. `hints_test.cc` still tries a foreign seal |
+| `new_secret_test.py`, on hints | Weaker, and need not be | The new key may come a snapshot later, which is the design. But the old hints are now tried before the wait for it, so they may never meet the new key. The wait now comes first, as this reading asked. `hints_test.cc` still tries a foreign seal |
 | `Pairs.TheAllowancePastAStop*` | Weaker, and wider than its reason | The bound is skipped if the fast driver makes the stop on a private zone's copy, which follows the new rule. It is also skipped on the arrival copies behind gates, and whether or not that is a later pass. Nothing caps how many are skipped, but over 100 must still be faster, and the checker recomputes all |
 | Eight tests of speed files | Weaker, by design | Sound files that had to be taken are now refused, or no longer tried: those with no last line end whose last row may be cut, and tables of one row whose further columns look like a row. A wrong speed is worse than a refusal, and two new tests pin both sides |
 | E6, a moved pickup | Weaker, for a documented rule | One that is at most 25 m into a one-way street may be moved past an open road. The oracle accepts any junction within 25 m more than the pickup's distance from its road, and not only the one behind it. Where several roads may win, one such street among them is enough, as for its other ties |

@@ -1,6 +1,6 @@
 # Late or repeated fixes made a healthy feed stale
 
-Status: fixed in 0.11.1 [by when the fixes came](../late-crowds.md), which `LateCrowds.*` tests. In 0.11.0 only a declared backfill did no harm. The fixes below are those of earlier releases. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
+Status: fixed in 0.11.1 [by when the fixes came](../late-crowds.md), which `LateCrowds.*` tests. An undeclared backfill at a feed's pace is still marked from its third minute, as it [looks like a late feed that has joined](ramping-late-feed-passes-as-fresh.md). In 0.11.0 only a declared backfill did no harm. The fixes below are those of earlier releases. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** With old fixes at eight times the live volume, a town's age grew until it was degraded.
 

@@ -91,10 +91,10 @@ class NewSecret(unittest.TestCase):
         self.assertNotEqual(answer(second)[0], times)
 
         self.change_secret()
+        wait_for("a new key for hints", lambda: answer(followed)[1] != hint)
         for source in (followed, second | {"hint": hint}):
             new_times, _, new_places = answer(source)
             self.assertEqual((new_times, new_places), (times, places))
-        wait_for("a new key for hints", lambda: answer(followed)[1] != hint)
 
     def test_the_admin_is_given_no_key_that_is_wrapped_with_the_secret(self):
         headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
