@@ -139,9 +139,32 @@ TEST(BusyOwners, KeepTheirMemoryFromTheIngestNodeBesideThemWhileTheyRestart) {
   };
   cluster.machine(name(0)).kill();
   cluster.world.run_for(12s);
-  EXPECT_EQ(stand_ins(), 0);
+  // The machine has room for three regions beside the node's own, and nine tenths of that are filled.
+  EXPECT_EQ(stand_ins(), 2);
   cluster.world.run_for(6s);
-  EXPECT_GT(stand_ins(), 0);
+  EXPECT_GT(stand_ins(), 2);
+}
+
+bool has_room_for_all(const ClusterView& view) {
+  return std::ranges::none_of(view.layout().regions(), &pb::RegionPlacement::lacks_room);
+}
+
+TEST(BusyOwners, LeaveTheirMemoryToIngestNodesAtOnceIfNoneIsLeft) {
+  Platform cluster{13};
+  for (int node = 0; node < 3; ++node) cluster.machine(name(node)).kill();
+  cluster.world.run_for(4s);
+  EXPECT_TRUE(has_room_for_all(cluster.view()));
+}
+
+TEST(BusyOwners, KeepNoMemoryFromIngestNodesByCrashingAgainAndAgain) {
+  Platform cluster{13};
+  for (int crash = 0; crash < 10; ++crash) {
+    for (int node = 0; node < 3; ++node) cluster.machine(name(node)).kill();
+    cluster.world.run_for(5s);
+    ASSERT_TRUE(has_room_for_all(cluster.view())) << crash;
+    for (int node = 0; node < 3; ++node) cluster.machine(name(node)).start();
+    cluster.world.run_for(500ms);
+  }
 }
 
 TEST(BusyOwners, AreNamedBeforehandIfTheOthersLackTheCoresForTheirRegions) {

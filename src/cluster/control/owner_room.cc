@@ -21,25 +21,39 @@ double mean_bytes_per_segment(const KnownNodes& roster) {
   return segments > 0 ? bytes / segments : 0;
 }
 
-// Each node's share of its machine's free memory. Ingest nodes get what the traffic nodes there cannot use, and nothing
-// while one of those may be restarting.
+// By machine, what the traffic nodes that may be restarting had used. Nothing is kept for them if no traffic node is
+// left, as all regions then depend on the ingest nodes.
+std::map<std::string_view, uint64_t> kept_for_restarts(const KnownNodes& roster) {
+  Instant latest;
+  bool is_any_left = false;
+  for (const auto& [name, member] : roster.members()) {
+    latest = std::max(latest, member.heard);
+    is_any_left |= member.node.role() == pb::TRAFFIC && member.alive && !member.node.draining();
+  }
+  std::map<std::string_view, uint64_t> kept;
+  for (const auto& [name, member] : roster.members()) {
+    if (!is_any_left || member.node.role() != pb::TRAFFIC || member.alive) continue;
+    if (latest - member.heard >= kRestartWithin) continue;
+    const pb::OwnerMemory& memory = member.report.owner_memory();
+    kept[member.node.machine()] +=
+        static_cast<uint64_t>(memory.bytes_per_segment() * static_cast<double>(memory.segments()));
+  }
+  return kept;
+}
+
+// Each node's share of its machine's free memory. Ingest nodes get what the traffic nodes there cannot use.
 std::map<const Member*, uint64_t> room_to_grow(const KnownNodes& roster) {
   std::map<std::pair<std::string_view, pb::Role>, uint64_t> sharers;
   for (const auto& [name, member] : roster.members())
     sharers[{member.node.machine(), member.node.role()}] += member.alive ? 1 : 0;
-  Instant latest;
-  for (const auto& [name, member] : roster.members()) latest = std::max(latest, member.heard);
-  std::set<std::string_view> restarting;
-  std::map<std::string_view, uint64_t> claimed;
+  std::map<std::string_view, uint64_t> claimed = kept_for_restarts(roster);
   std::map<const Member*, uint64_t> shares;
   for (const bool is_traffic : {true, false}) {
     for (const auto& [name, member] : roster.members()) {
       if (is_traffic != (member.node.role() == pb::TRAFFIC)) continue;
       const pb::OwnerMemory& memory = member.report.owner_memory();
       const std::string& machine = member.node.machine();
-      if (is_traffic && !member.alive && latest - member.heard < kRestartWithin) restarting.insert(machine);
-      const uint64_t wanted = restarting.contains(machine) ? UINT64_MAX : claimed[machine];
-      const uint64_t taken = is_traffic ? 0 : std::min(wanted, memory.available_bytes());
+      const uint64_t taken = is_traffic ? 0 : std::min(claimed[machine], memory.available_bytes());
       const uint64_t share = shares[&member] =
           (memory.available_bytes() - taken) / std::max<uint64_t>(sharers[{machine, member.node.role()}], 1);
       const uint64_t below_limit = memory.limit_bytes() - std::min(memory.limit_bytes(), memory.allocated_bytes());
