@@ -11,13 +11,13 @@ Every remedy for a dead owner was also applied to a late one. Each cost the same
 
 | Before | Now |
 |---|---|
-| A new owner waited 1.5 s for a copy if the last seal was 10 s old, and then began from a checkpoint | It waits 30 s for any live node. The source refuses after a second if it has finished no matching for 7 s |
+| A new owner waited 1.5 s for a copy if the last seal was 10 s old, and then began from a checkpoint | It waits 30 s for any node that [can be called](bugs/t-move-unreachable-owner-stalls-regions.md). The source refuses after a second if it has finished no matching for 7 s |
 | That copy queued behind the source's other regions, for 4 to 6 s | It has the threads of starting owners |
 | The leader dropped a former owner whose seal timed out. An owner ended 25 s after its last request, although the leader does not ask again while it waits | A time-out drops nobody. An owner stays while it works on a request or a copy |
 | All regions of a stopping or stalled node moved at once | A node starts about 500,000 segments for each thread at a time, and none while it is 5 s behind. Regions of a dead or stuck node still move at once |
 | A region that had never caught up had the age zero, so a burst was moved for the sake of balance, and begun again | It is as old as its owner's work on it, and it stays |
 | Ingest nodes adopted after 12 to 20 s, on the same cores | One beside a traffic node waits 45 s, or 80 s while any owner seals. A failure other than a time-out ends that wait |
-| A stopping node's regions filled the others to 90% of their memory. The rest went to the ingest node beside it, which had just got its memory | They fill 77%. The rest wait 15 s for the node, and so does its memory |
+| A stopping node's regions filled the others to 90% of their memory. The rest went to the ingest node beside it, which had just got its memory | They fill 77%. The rest wait 15 s for the node, and so does [the memory that it had used](bugs/t-move-lost-traffic-nodes-delay-closures.md) |
 | A restarted node got one region at a time, each by way of a follower's copy at the lowest priority | It takes those that others are still restoring at once, and the rest as their owner, while it has under 70% of the busiest node's segments |
 | One that was back within 1.5 s kept its regions, but was judged by its last life, and lost them as stalled 9 s later | Its owners count as new, if it had said that it was stopping |
 | It was ready with no region | It is ready once it has 70% of an even share and no region is 30 s behind, or after 100 s |
@@ -57,7 +57,7 @@ The 71 s and the three adoptions came after a node had restarted unnoticed. That
 - A stopping node whose regions do not all move takes its whole 50 s. Those regions then start from checkpoints, and so lose [some of their jams](summary-takeovers.md).
 - While the longer period stays for lack of cores, a single region that is stuck is noticed up to 45 s later.
 - A rolling restart takes up to half as long again.
-- A new owner that cannot reach a source which the leader still hears waits 30 s for it.
+- A new owner that cannot reach a source which the leader still hears waits 3 s for it. At first that was 30 s, which stalled regions for minutes.
 
 ## What still breaks it
 

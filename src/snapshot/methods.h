@@ -22,6 +22,8 @@ constexpr net::Method<pb::OrderMapRequest, pb::Empty> kOrderMap{"/kestrel.snapsh
 constexpr net::Method<pb::SealRequest, pb::SealReply> kSeal{"/kestrel.snapshot.pb.Snapshots/Seal"};
 // The owner's last seal again, with the request's overrides. Releases up to 0.7.0 do not serve it.
 constexpr net::Method<pb::SealRequest, pb::SealReply> kReseal{"/kestrel.snapshot.pb.Snapshots/Reseal"};
+// Even a busy node answers this soon if the call needs none of its workers.
+constexpr Duration kInReachWithin = 3s;
 constexpr net::Method<pb::Empty, pb::GetTimeReply> kGetTime{"/kestrel.snapshot.pb.Snapshots/GetTime"};
 
 }  // namespace kestrel::snapshot

@@ -110,6 +110,37 @@ TEST_P(BusyMachines, AreRelievedByIngestNodesInTimeIfTheirWorkersHang) {
   EXPECT_LT(cluster_.longest_wait(start), timers::kProbeInSnapshotWithin);
 }
 
+TEST_P(BusyMachines, AreNotWaitedForIfTheySendHeartbeatsButCannotBeCalled) {
+  const Instant start = world_.now();
+  const Machine& deaf = *cluster_.traffic[0];
+  for (const Machine* node : cluster_.ingest) world_.network().block_calls(*node, deaf);
+  world_.network().block_calls(*cluster_.traffic[1], deaf);
+  world_.run_for(1min);
+  EXPECT_LT(cluster_.longest_wait(start), 25s);
+}
+
+TEST_P(BusyMachines, AreRelievedByIngestNodesInTimeIfNoneCanBeCalled) {
+  const Instant start = world_.now();
+  for (const Machine* deaf : cluster_.traffic) {
+    for (const auto& nodes : {cluster_.ingest, cluster_.traffic}) {
+      for (const Machine* node : nodes) world_.network().block_calls(*node, *deaf);
+    }
+  }
+  world_.run_for(150s);
+  EXPECT_LT(cluster_.longest_wait(start), 1min);
+}
+
+TEST(MachinesOutOfReach, AreNotTakenForBusyByTheIngestNodeBesideThem) {
+  const SimulatedCluster::SharedMachines shared;
+  SimulatedCluster cluster{1, 1};
+  cluster.add_voting_query_node();
+  cluster.world.run_for(40s);
+  const Instant start = cluster.world.now();
+  for (const Machine* deaf : cluster.traffic) cluster.world.network().block_calls(*cluster.ingest[0], *deaf);
+  cluster.world.run_for(90s);
+  EXPECT_LT(cluster.longest_wait(start), 45s);
+}
+
 TEST(VeryBusyMachines, DeliverSealsThatTakeOverTwentySeconds) {
   SimulatedCluster cluster{1};
   cluster.world.run_for(30s);

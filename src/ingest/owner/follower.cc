@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "base/timers.h"
 #include "snapshot/dates.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kLastStepsWithin = 1500ms;
 // How long it waits for a copy from a live node. One that is stuck refuses. One that is only busy would make the copy
 // in vain, and outrun a start from its checkpoint.
 constexpr Duration kSourcePatience = 30s;
+// Meanwhile it checks so often that the node can be called.
+constexpr Duration kReachCheckPause = 1s;
 constexpr uint32_t kPartsAtOnce = 4;
 // A takeover waits for the job under way, so that stays short.
 constexpr size_t kMostTurnsInJob = 4;
@@ -27,6 +30,18 @@ constexpr Duration kWorthNewCopy = 10s;
 // Each copy pauses the owner, so a follower that keeps losing track asks less and less often.
 constexpr Duration kLeastCopyPause = 2s;
 constexpr Duration kMostCopyPause = 2min;
+
+// A node stays in the view while its heartbeats get out, even if no call gets in. The request names no region, so a
+// node that is in reach refuses it at once.
+net::Task<> watch_reach(net::Scope& scope, std::string url, net::Future<std::monostate> out_of_reach) {
+  const pb::GetPartRequest request;
+  while (true) {
+    const Result<pb::GetPartReply> reply = co_await scope.call(url, kGetPart, request, snapshot::kInReachWithin);
+    if (!reply && reply.error().code == Code::kDeadlineExceeded) break;
+    co_await scope.sleep(kReachCheckPause);
+  }
+  out_of_reach.set({});
+}
 
 }  // namespace
 
@@ -304,12 +319,18 @@ net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealReques
   for (auto url = urls.begin(); (is_far_behind || !can_meet(request, arrived)) && url != urls.end(); ++url) {
     is_far_behind = false;
     const net::Future<Result<>> done;
+    const net::Future<std::monostate> out_of_reach;
+    const Instant last_copied = copied_;
     listening_.emplace(shop_.loop).spawn(copy_to_own(*url, done));
+    listening_->spawn(watch_reach(*listening_, *url, out_of_reach));
     const auto is_alive = [&] {
+      // Once the copy is on its way, a check may queue behind its parts, which have time-outs of their own.
+      if (out_of_reach.ready() && copied_ == last_copied) return false;
       const cluster::ViewPtr view = shop_.views.view();
       return std::ranges::count(view->nodes(), *url, &cluster::pb::Node::url) != 0;
     };
     while (!done.ready() && (is_loading_ || is_alive())) co_await scope_.sleep(timers::kLeaderTick);
+    if (!done.ready()) spdlog::info("region {} gets no copy from {}: it is out of reach", region_, *url);
     listening_.reset();
   }
   co_return can_meet(request, arrived) ? std::move(tracker_) : nullptr;

@@ -139,7 +139,7 @@ bool Crews::is_owner_stuck(const Crew& crew) const {
 bool Crews::may_be_only_busy(const Crew& crew) const {
   const auto is_owner = [&](const Crew& other) { return nodes_advanced_.contains(other.owner.url); };
   const Duration patience = std::ranges::any_of(crews_, is_owner) ? kLongestBusyPatience : kBusyPatience;
-  return !has_failed(crew.owner) && round_began_ - crew.advanced <= patience;
+  return !has_failed(crew.owner) && !crew.owner.is_out_of_reach && round_began_ - crew.advanced <= patience;
 }
 
 // Each adopter that has caught up lets another start, so their number doubles for as long as they do.
@@ -179,6 +179,11 @@ bool Crews::note_seal(RegionId region, Worker& worker, bool covers_more, std::op
   return true;
 }
 
+bool Crews::is_owner_slow(RegionId region) const {
+  const Worker& owner = crews_[region].owner;
+  return !owner.url.empty() && idle_for(owner) > timers::kOwnerPatience / 2;
+}
+
 bool Crews::are_settled() const {
   return std::ranges::all_of(crews_, [](const Crew& crew) {
     const bool is_adopted = crew.owner.url.empty();
@@ -200,7 +205,7 @@ std::vector<cluster::pb::SlowOwner> Crews::verdicts() const {
   std::vector<cluster::pb::SlowOwner> verdicts;
   for (const RegionId region : crews_.ids()) {
     const Worker& owner = crews_[region].owner;
-    if (owner.url.empty() || idle_for(owner) <= timers::kOwnerPatience / 2) continue;
+    if (!is_owner_slow(region)) continue;
     cluster::pb::SlowOwner& verdict = verdicts.emplace_back();
     verdict.set_url(owner.url);
     verdict.set_map(map_.value);

@@ -24,6 +24,8 @@ struct Worker {
   bool has_been_asked = false;
   // This is set if the last request failed.
   std::optional<Code> failure;
+  // Whether its node has failed to answer even a call that needs no work, and has sent no reply since.
+  bool is_out_of_reach = false;
   bool has_advanced = false;
   // It has once sealed all that there was.
   bool has_been_current = false;
@@ -78,6 +80,8 @@ class Crews {
   bool note_seal(RegionId region, Worker& worker, bool covers_more, std::optional<Instant> complete_as_of,
                  Instant ordered, Instant now);
 
+  // Whether the region's owner was not getting on when the round began.
+  bool is_owner_slow(RegionId region) const;
   // Whether each region has just one worker, who keeps up.
   bool are_settled() const;
   // Whether seals take longer than a period, although every region is getting on. Asking more often would then only

@@ -70,6 +70,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
     crews_.review(id, *view, scope_.now());
+    if (crews_.is_owner_slow(id)) check_reach(id);
     region.held_until.reset();
     if (can_stand(id)) {
       let_stand(id);
@@ -314,6 +315,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
+    if (reply) worker.is_out_of_reach = false;
     // A long start has not failed, and its seal must not wait for the next round to be asked for.
     if (was_awaited && worker.failure == Code::kDeadlineExceeded) worker.has_been_asked = false;
     if (reply) keep_news(id, *reply);
@@ -336,6 +338,17 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     end_round_if_done();
   };
   send(kSeal, id, asked.url, std::move(on_reply));
+}
+
+// A late seal does not tell a busy node from one that no call gets to. This request names no region, so a node that is
+// in reach refuses it at once.
+void SealOrders::check_reach(RegionId id) {
+  const Worker& owner = crews_[id].owner;
+  auto on_reply = [this, id, number = owner.number](const Result<pb::SealReply>& reply) {
+    if (Worker* const worker = crews_.find(id, number))
+      worker->is_out_of_reach = !reply && reply.error().code == Code::kDeadlineExceeded;
+  };
+  scope_.call(owner.url, kReseal, pb::SealRequest{}, kInReachWithin, std::move(on_reply));
 }
 
 void SealOrders::keep_news(RegionId from, const pb::SealReply& reply) {

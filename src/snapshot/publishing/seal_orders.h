@@ -134,6 +134,7 @@ class SealOrders {
   bool fill_in_lenders(pb::SealRequest& request) const;
   void ask(RegionId id, Worker& asked);
   void keep_news(RegionId from, const pb::SealReply& reply);
+  void check_reach(RegionId id);
   void ask_for_reseals();
   void ask_for_reseal(RegionId id, const std::string& url, std::function<void()> then);
   void take_reseal(RegionId id, Offer offer);
