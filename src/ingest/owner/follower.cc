@@ -18,7 +18,7 @@ constexpr Duration kFollowPause = 200ms;
 constexpr Duration kLastStepsWithin = 1500ms;
 // How long it waits for a copy from a live node. One that is stuck refuses. One that is only busy would make the copy
 // in vain, and outrun a start from its checkpoint.
-constexpr Duration kSourcePatience = 30s;
+constexpr Duration kSourcePatience = 45s;
 // Meanwhile it checks so often that the node can be called.
 constexpr Duration kReachCheckPause = 1s;
 constexpr uint32_t kPartsAtOnce = 4;
