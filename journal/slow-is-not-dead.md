@@ -11,7 +11,7 @@ Every remedy for a dead owner was also applied to a late one. Each cost the same
 
 | Before | Now |
 |---|---|
-| A new owner waited 1.5 s for a copy if the last seal was 10 s old, and then began from a checkpoint | It waits 30 s for any node that [can be called](bugs/t-move-unreachable-owner-stalls-regions.md). The source refuses after a second if it has finished no matching for 7 s |
+| A new owner waited 1.5 s for a copy if the last seal was 10 s old, and then began from a checkpoint | It waits 45 s for any node that [can be called](bugs/t-move-unreachable-owner-stalls-regions.md). The source refuses after a second if it has finished no matching for 7 s |
 | That copy queued behind the source's other regions, for 4 to 6 s | It has the threads of starting owners |
 | The leader dropped a former owner whose seal timed out. An owner ended 25 s after its last request, although the leader does not ask again while it waits | A time-out drops nobody. An owner stays while it works on a request or a copy |
 | All regions of a stopping or stalled node moved at once | A node starts about 500,000 segments for each thread at a time, and none while it is 5 s behind. Regions of a dead or stuck node still move at once |
@@ -63,6 +63,8 @@ The 71 s and the three adoptions came after a node had restarted unnoticed. That
 
 The leader waits 20 s for a seal, and one that comes later is made again. In the simulation, a node whose seals all take that long delivers none, and ingest nodes adopt its regions in the end.
 Answering the next request with the late seal would mend that, if both name the same previous seal and overrides. It was not tried.
+
+A very slow source can still run into a time-out of its copy, probably the 10 s for each part. The region then starts from a checkpoint. `BusyMachines.LoseNoWork*` shows that with 2 of its first 36 seeds (8 and 21), and did with 1 of 32 before the checks of reach.
 
 ## Saying so beforehand
 
