@@ -112,3 +112,5 @@ A third model, which wrote none of these changes, read every altered or deleted 
 | `member_guard_test.cc`, `shut_ways_test.py`, `built_requests.cc`, the fleets in `place_test.py` | Stricter | Each gains cases, and loses none |
 | `hint_key_test.cc`, `driver_key_test.cc` | As strict | The old checks stay for upgrades, where the old keys are still used. New tests cover the random keys |
 | `Admission.*`, `chart_test.py`, `nodes.py`, `balancer_refusals_test.py`, the simulated clusters and network, `fed_towns.cc` | As strict | They follow new signatures, call their network trusted, or gain an ability that is off by default |
+
+`BusyOwners.KeepTheirMemoryFromTheIngestNodeBesideThemWhileTheyRestart` changed after that reading, and was read by the lead developer, who did not write it. It had demanded the bug, that an ingest node takes no region at all. It now demands exactly the two that fit, and is as strict.

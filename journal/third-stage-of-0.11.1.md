@@ -12,8 +12,8 @@ All testers were models, and showed each bug on real processes.
 | Clients, connectors and feeds | 5 | 3 | None |
 | The operator's tools | 5 | 4 | None |
 | A record under faults, near the limits of load | 2 | None | None |
-| This stage's fixes to takeovers, switches, links and memory | 3 | 3 | MOVE |
-| Those to the store and to keys | 4 | 4 | KEYS |
+| This stage's fixes to takeovers, switches, links and memory | 3 | 3 | None |
+| Those to the store and to keys | 4 | 4 | 1, and 1 in part |
 | Those to jams and trips | 6 | 6 | 3, all of tunnels |
 
 So once more the first version of most large fixes broke something. The fixes of those last 13 have had no tester, and nor have the changes to feeds, to HAProxy, to gRPC and to the live map.
@@ -41,7 +41,15 @@ A fault run found [one more](bugs/pickup-in-middle-of-closed-street-moves-too-fa
 
 ## The soak
 
-SOAK
+`bench/split_map` ran for two hours on 4 M segments with 15% of their platform's load, through the library, and seven departures a second beside it. The program was e5a8e7f8, from before this stage's work on memory. No node ended, and none of 59 checked answers differed.
+
+| Own memory, MiB | After 10 minutes | 30 | 60 | 90 | 120 |
+|---|---|---|---|---|---|
+| The ingest node | 231 | 286 | 318 | 323 | 324 |
+| The traffic node | 1,510 | 1,771 | 1,936 | 1,974 | 2,151 |
+| The largest query node | 601 | 640 | 650 | 613 | 602 |
+
+So query and ingest nodes are level, and **the traffic node is not.** The soak shared its four cores with builds and tests, and 2.2% of its matching calls and a quarter of its departures failed, so it says nothing of failures.
 
 ## Leads that are not traced
 
@@ -54,4 +62,6 @@ SOAK
 ## The runs of all checks
 
 The first ran beside developers and testers, on 0abadeff. One test failed, whose seal had fixes from after it was made, and which an earlier fix of this stage rightly took for undated. All nine fault runs passed.
-A further fault run by a developer broke E6 for [a true bug](bugs/pickup-in-middle-of-closed-street-moves-too-far.md). CASES
+A further fault run by a developer broke E6 for [a true bug](bugs/pickup-in-middle-of-closed-street-moves-too-far.md).
+Of 76 cases of this round that need no idle machine, 73 passed near the end. `pulse-motorbike-hides-plain-jam` still fails, and `vault-returning-peer-brings-no-import` gives no verdict by a fault of its own.
+**`pulse-overtaken-fixes-hide-plain-jam` fails again,** for 1 jam of 48, in six runs of six. The program from this stage's start passed five of five. The cases at the limits were not run again after the last fixes to takeovers.
