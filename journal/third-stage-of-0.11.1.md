@@ -64,4 +64,4 @@ So query and ingest nodes are level, and **the traffic node is not.** The soak s
 The first ran beside developers and testers, on 0abadeff. One test failed, whose seal had fixes from after it was made, and which an earlier fix of this stage rightly took for undated. All nine fault runs passed.
 A further fault run by a developer broke E6 for [a true bug](bugs/pickup-in-middle-of-closed-street-moves-too-far.md).
 Of 76 cases of this round that need no idle machine, 73 passed near the end. `pulse-motorbike-hides-plain-jam` still fails, and `vault-returning-peer-brings-no-import` gives no verdict by a fault of its own.
-**`pulse-overtaken-fixes-hide-plain-jam` fails again,** for 1 jam of 48, in six runs of six. The program from this stage's start passed five of five. The cases at the limits were not run again after the last fixes to takeovers.
+`pulse-overtaken-fixes-hide-plain-jam` missed 1 jam of 48 in some runs and none in others. Tracing it found [a bug](bugs/swapped-first-fixes-hide-plain-jam.md), which may not be its cause. The cases at the limits were not run again after the last fixes to takeovers.

@@ -153,6 +153,22 @@ double delay_of_plain_jam_s(Random& random, const Feed& feed) {
   return street.delays(280, 320).least_s;
 }
 
+// Only the first fix shows that each car has driven, and no later one is late.
+TEST(FixOrder, APlainJamShowsIfOnlyEachDriversFirstTwoFixesAreSwapped) {
+  for (const double late_s : {0, 12}) {
+    Street street{kMain};
+    for (int car = 0; car < 3; ++car) street.drive(street.queue(560 - 40 * car, 99, 0.0), 2 * car, {.every_s = 2}, 420);
+    const Feed feed = [=](Street& to, std::vector<Fix> fixes) {
+      const auto is_near = [&](const Fix& fix) { return distance_m(fix.place, fixes.back().place) < 145; };
+      const size_t first = std::ranges::find_if(fixes, is_near) - fixes.begin();
+      for (size_t at = first; at < fixes.size(); at += 5)
+        to.upload(fixes[at], second_of(fixes[at]) + (at == first ? late_s : 0));
+    };
+    feed_cars(feed, street);
+    EXPECT_GE(street.delays(280, 320).least_s, 59.5) << late_s;
+  }
+}
+
 // Between a phone's uploads, its gateway repeats the last fix that it has, with a new time and the same number.
 TEST(FixOrder, APlainJamShowsAmongNumberedRepeats) {
   for (uint64_t seed = 0; seed < seed_count(60); ++seed) {

@@ -95,10 +95,12 @@ bool Rewind::add_late(const Fix& fix) {
 void Rewind::follow_again(Matcher& matcher, Track& track, Moment received, Stamp now) {
   std::vector<FixLog::Entry> all = fixes_.entries(track.driver);
   const auto first_late = std::ranges::find_if(all, &FixLog::Entry::is_late);
+  awaits_next_ = false;
   if (first_late == all.end()) return;
   // Two first fixes that are close together may be a slow car's, or one has a wrong stamp. The next will tell.
   if (has_start_ && all.size() == 2 && all.front().is_late && all.back().fix.unix_ms == time_of(track) &&
       distance_m(all.front().fix.place, all.back().fix.place) < kCloseM) {
+    awaits_next_ = true;
     return;
   }
   std::erase_if(saved_, [&](const Track& one) { return time_of(one) >= first_late->fix.unix_ms; });

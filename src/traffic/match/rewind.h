@@ -35,6 +35,8 @@ class Rewind {
   // Whether no late fix can reach its latest gap any more.
   bool is_over() const { return fixes_.empty() || fixes_.last_unix_ms() - gap_until_unix_ms_ > kReachMs; }
   bool has_start() const { return has_start_; }
+  // Whether `follow_again` has put off a late fix until the next one has come.
+  bool awaits_next() const { return awaits_next_; }
   // Starts to load what the next `follow` reads and writes.
   void load_ahead() const {
     fixes_.load_ahead();
@@ -42,7 +44,7 @@ class Rewind {
   }
 
   void serialize(auto& serializer) {
-    serializer(saved_, fixes_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_);
+    serializer(saved_, fixes_, gap_until_unix_ms_, loss_unix_ms_, has_start_, had_driven_, awaits_next_);
   }
 
  private:
@@ -61,6 +63,7 @@ class Rewind {
   // Whether the fixes go back to the start of the track, and whether its car was then known to have driven.
   bool has_start_ = false;
   bool had_driven_ = false;
+  bool awaits_next_ = false;
 };
 
 }  // namespace kestrel::traffic

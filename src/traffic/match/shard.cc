@@ -243,7 +243,11 @@ Worth Shard::follow_latest(const Queued& one, bool leaves_gap, uint32_t track, S
   }
   Rewind& rewind = rewinds_.find_or_add(track);
   const Worth worth = rewind.follow(matcher_, tracks_[track], fix, leaves_gap, one.received, now);
-  if (rewind.is_over()) rewinds_.drop(track);
+  if (rewind.is_over()) {
+    rewinds_.drop(track);
+  } else if (rewind.awaits_next()) {
+    rewind_due_ = one.received;
+  }
   return worth;
 }
 
